@@ -1,5 +1,6 @@
 package dev.troupe.cluster.remote;
 
+import dev.troupe.process.spi.Porter;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.spi.AnyPid;
@@ -71,6 +72,13 @@ sealed class RemotePid<M> extends AnyPid<M> {
   @Override
   public void deliverFrom(long sender, M message, int bytes) {
     Envelope.ofThread().send(this, sender, message);
+  }
+
+  @Override
+  public boolean entrust(String name, Object message, Porter.Outcome outcome) {
+    return session() instanceof Session open
+        && !open.throttle.isCongested()
+        && Envelope.ofThread().entrust(open, name, message, outcome);
   }
 
   @Override

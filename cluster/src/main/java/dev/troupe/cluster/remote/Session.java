@@ -53,6 +53,7 @@ final class Session implements Receiver, HeldFrames.Owner {
   final Turns turns;
   final HeldFrames held;
   final ArrivalChecks arrivals;
+  final Entrustments entrustments;
 
   private final RemotePeers peers;
   private final Stream stream;
@@ -79,6 +80,7 @@ final class Session implements Receiver, HeldFrames.Owner {
     this.problems = new UnreadableMessages(node, peers.codec, this::send);
     this.held = new HeldFrames(peers, this, problems);
     this.arrivals = new ArrivalChecks(this::send);
+    this.entrustments = new Entrustments(this::send, peers.engine);
     this.throttle = new SenderThrottle(stream, peers.engine);
     this.turns = new Turns(stream, Lane.LIVE, BACKLOG_SHARE_BYTES, peers.engine);
   }
@@ -126,7 +128,9 @@ final class Session implements Receiver, HeldFrames.Owner {
     } else {
       long sender = addresses.readVarint();
       Decoded decoded = valueLength <= DECODED_AT_ONCE_BYTES ? decode(value, true) : null;
-      if (decoded != null && held.isEmpty()) {
+      if (sender == Envelope.BY_NAME) {
+        entrustments.onArrival(decoded != null && held.isEmpty() && isTakenByThePorter(decoded));
+      } else if (decoded != null && held.isEmpty()) {
         deliver(sender, decoded);
       } else {
         byte[] copy =
@@ -138,6 +142,17 @@ final class Session implements Receiver, HeldFrames.Owner {
     addresses.release();
   }
 
+  private boolean isTakenByThePorter(Decoded decoded) {
+    String name = peers.codec.decode(addresses, String.class);
+    return decoded.message() instanceof Object message
+        && peers.engine.porter().take(name, message, decoded.weight());
+  }
+
+  @Override
+  public void onFramesEnd() {
+    entrustments.answer();
+  }
+
   @Override
   public void onOverdue() {
     peers.events.publishOverdue(node);
@@ -146,6 +161,7 @@ final class Session implements Receiver, HeldFrames.Owner {
   @Override
   public void onEnded(StreamEnding ending) {
     credits.close();
+    entrustments.close();
     peers.engine.execute(arrivals::close);
     held.close(
         () -> {
@@ -254,6 +270,7 @@ final class Session implements Receiver, HeldFrames.Owner {
           SessionControl.Dropped _,
           SessionControl.Ending _,
           SessionControl.Arrived _,
+          SessionControl.Entrusted _,
           SessionControl.Room _,
           SessionControl.Overdraft _,
           SessionControl.Behind _,
@@ -291,6 +308,7 @@ final class Session implements Receiver, HeldFrames.Owner {
       case SessionControl.TypeName answer -> problems.onAnswer(answer);
       case SessionControl.AskArrived(_, long id) -> send(new SessionControl.Arrived(id));
       case SessionControl.Arrived(long id) -> arrivals.end(id);
+      case SessionControl.Entrusted answer -> entrustments.onAnswer(answer);
       case SessionControl.AskRoom(long to) -> send(shareOfRoom(to));
       case SessionControl.Behind(boolean behind) -> throttle.setPeerBehind(behind);
       case SessionControl.Room room -> credits.onRoom(room);

@@ -90,6 +90,9 @@ sealed interface SessionControl {
   record Room(long from, long messages, long bytes, long nodeBytes, long belowBrim, boolean isIdle)
       implements SessionControl {}
 
+  /** Answers the oldest entrusted messages: first so many were taken, and then so many not. */
+  record Entrusted(int taken, int returned) implements SessionControl {}
+
   /** Precedes messages that have had to wait. */
   record Overdraft(long to, int messages, long bytes) implements SessionControl {}
 }

@@ -291,6 +291,7 @@ final class OpenStream implements Stream {
     boolean delivered = false;
     try {
       inboxes[lane.ordinal()].accept(position, bytes, offset, length);
+      endFrames();
       delivered = true;
     } catch (RuntimeException failure) {
       String detail = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
@@ -304,6 +305,14 @@ final class OpenStream implements Stream {
     unacknowledgedBytes += length;
     if (unacknowledgedBytes >= UNACKNOWLEDGED_BYTES) {
       pacer.request();
+    }
+  }
+
+  private void endFrames() {
+    for (Receiver receiver : receivers) {
+      if (receiver != null && !finished) {
+        receiver.onFramesEnd();
+      }
     }
   }
 

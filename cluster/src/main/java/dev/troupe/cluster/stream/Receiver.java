@@ -30,6 +30,9 @@ public interface Receiver {
    */
   void onFrame(byte[] bytes, int offset, int length);
 
+  /** No further frame is at hand, so whatever has been gathered from the last ones is due. */
+  default void onFramesEnd() {}
+
   /** Nothing has come for {@link Timing#LONG_SILENCE}, so the stream will probably end. */
   default void onLongSilence() {}
 

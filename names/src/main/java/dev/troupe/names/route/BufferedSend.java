@@ -30,6 +30,16 @@ abstract class BufferedSend extends OutboxEntry {
    */
   abstract void hand(Binding binding, boolean inCrowd);
 
+  /** Has its holder looked for, now or once the {@link EntrustedSend} before it is answered. */
+  final void dispatch() {
+    synchronized (outbox()) {
+      if (firstInItsLane() instanceof EntrustedSend first && first.holdsUp(this)) {
+        return;
+      }
+    }
+    route.routes.dispatch(route.id(), this);
+  }
+
   /** No holder has been found. */
   void fail(Reason reason) {
     drop(reason);

@@ -117,7 +117,7 @@ final class NameMonitor<M> extends SingleUse<M> {
       var waiting = new Place();
       waiting.add();
       place = waiting;
-      route().routes.dispatch(route().id(), waiting);
+      waiting.dispatch();
     }
   }
 

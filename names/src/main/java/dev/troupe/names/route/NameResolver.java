@@ -1,5 +1,8 @@
 package dev.troupe.names.route;
 
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.NodeId;
+import java.util.function.Consumer;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import java.time.Duration;
@@ -31,6 +34,15 @@ public interface NameResolver {
 
   /** Has a holder that is finishing its work answer the present search soon, as leaving. */
   void hurry(String name);
+
+  /**
+   * Gives {@code then} the holder if that is on this node and may be cached, before its recall is
+   * passed to {@link Router#recall}. It starts nothing, and asks no other node.
+   */
+  void findHere(String name, Consumer<Pid<?>> then);
+
+  /** A pid that stands for a node. */
+  AnyPid<?> anyPidOn(NodeId node);
 
   /** How long it may take to find the holder of this name. */
   Duration patience(String name);

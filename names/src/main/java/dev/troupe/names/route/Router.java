@@ -1,5 +1,6 @@
 package dev.troupe.names.route;
 
+import dev.troupe.process.spi.Porter;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.NodeId;
@@ -15,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** All of one node's routes. Thread-safe. */
-public final class Router {
+public final class Router implements Porter {
   private static final Logger LOG = LoggerFactory.getLogger(Router.class);
   private static final long MOST_WAITING_BYTES = 256 << 20;
 
@@ -33,6 +34,12 @@ public final class Router {
   /** The routes to a kind of kept process; for the empty kind, to registered names. */
   public Routes routes(String kind) {
     return byKind.computeIfAbsent(kind, _ -> new Routes(this, kind));
+  }
+
+  @Override
+  public boolean take(String name, Object message, int bytes) {
+    return byKind.get(Keys.kind(name)) instanceof Routes routes
+        && routes.take(Keys.id(name), message, bytes);
   }
 
   /** Stops sending by this name to {@code node}, and runs {@code then} after the last send. */

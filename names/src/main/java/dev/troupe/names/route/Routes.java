@@ -1,5 +1,7 @@
 package dev.troupe.names.route;
 
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.Pid;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.NodeId;
 import java.util.ArrayList;
@@ -59,6 +61,40 @@ public final class Routes {
         case RouteSlot closed -> vacate(id, closed);
       }
     }
+  }
+
+  /** See {@link dev.troupe.process.spi.Porter#take}. */
+  boolean take(String id, Object message, int bytes) {
+    RouteSlot slot = slots.get(id);
+    if (slot == null) {
+      bindIfHere(id);
+    }
+    if (!(slot instanceof Binding binding
+        && binding.holder.isLocal()
+        && !binding.isUnstarted()
+        && binding.enter())) {
+      return false;
+    }
+    try {
+      binding.holder.deliver(message, bytes);
+      return true;
+    } finally {
+      binding.leave();
+    }
+  }
+
+  /** Caches the holder if it runs on this node, so that entrusted messages find it. */
+  @SuppressWarnings("unchecked") // Names are untyped between nodes, as pids are.
+  public void bindIfHere(String id) {
+    router.resolver.findHere(
+        name(id),
+        holder -> {
+          String key = id.intern();
+          var binding = new Binding(this, key, AnyPid.of((Pid<Object>) holder));
+          if (slots.putIfAbsent(key, binding) == null) {
+            binding.holder.watch(binding);
+          }
+        });
   }
 
   void onOffer(String id) {

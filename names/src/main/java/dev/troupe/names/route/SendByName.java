@@ -1,5 +1,6 @@
 package dev.troupe.names.route;
 
+import dev.troupe.process.NodeId;
 import dev.troupe.names.NameUnavailableException;
 import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.process.InvalidMessageException;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: from when it is given a holder until it leaves, it stays inside that binding. So a
  * recall waits for it, and it never needs a second holder.
  */
-final class SendByName extends BufferedSend {
+sealed class SendByName extends BufferedSend permits EntrustedSend {
   private final Mail mail;
   private final Object message;
   private final int bytes;
@@ -40,7 +41,7 @@ final class SendByName extends BufferedSend {
   void send() {
     add();
     try {
-      route.routes.dispatch(route.id(), this);
+      dispatch();
     } catch (NameUnavailableException full) {
       cancel();
       mail.refuse(full);
@@ -65,9 +66,7 @@ final class SendByName extends BufferedSend {
     Binding entered = Objects.requireNonNull(binding);
     AnyPid<Object> holder = entered.holder;
     try {
-      if (trail != null && !holder.node().equals(route.engine().id())) {
-        trail.extendTo(holder.node());
-      }
+      extendTrailTo(holder.node());
       mail.deliver(holder, outbox().sender(), message, bytes);
       boundTheWait(entered);
     } catch (InvalidMessageException unfit) {
@@ -127,7 +126,13 @@ final class SendByName extends BufferedSend {
     return true;
   }
 
-  private void fireMonitors(Reason reason) {
+  final void extendTrailTo(NodeId node) {
+    if (trail != null && !node.equals(route.engine().id())) {
+      trail.extendTo(node);
+    }
+  }
+
+  final void fireMonitors(Reason reason) {
     route.routes.monitors.onDropped(route.id(), outbox().sender(), newestMonitor, reason);
   }
 }

@@ -1,5 +1,6 @@
 package dev.troupe.names.runtime;
 
+import dev.troupe.process.spi.AnyPid;
 import dev.troupe.names.Placement;
 import dev.troupe.names.directory.LookupResult;
 import dev.troupe.names.keeping.EntityLocator;
@@ -75,6 +76,23 @@ record Finder(
     } else {
       client.post(() -> locator.findInReach(name, patience, search::onOutOfReach, then));
     }
+  }
+
+  @Override
+  public void findHere(String name, Consumer<Pid<?>> then) {
+    NodeId self = client.engine.id();
+    client.post(
+        () -> {
+          if (client.protocol.directory.confirm(self, name, true)
+              instanceof NamesAnswer.Here(long process)) {
+            then.accept(pids.apply(self, process));
+          }
+        });
+  }
+
+  @Override
+  public AnyPid<?> anyPidOn(NodeId node) {
+    return AnyPid.of(pids.apply(node, 0L));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.troupe.process.spi;
 
+import java.util.function.Supplier;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Recipient;
 import dev.troupe.process.message.Opaque;
@@ -89,6 +91,16 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
 
   /** For a name, begins that search unless the holder is known. */
   public void resolve() {}
+
+  /**
+   * A destination for one {@link #trySend}. For a name whose holder is not known here, it tries the
+   * likely node before it searches. Order and signals are those of any other send.
+   *
+   * @param likely gives null if there is none
+   */
+  public Destination<M> byWayOf(Supplier<@Nullable NodeId> likely) {
+    return this;
+  }
 
   /** Whether senders who care should hold back. */
   public boolean isCongested() {

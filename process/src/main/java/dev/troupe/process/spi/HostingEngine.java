@@ -28,6 +28,9 @@ public interface HostingEngine extends MessagingEngine, Processes {
   /** Whether a local process gets messages under this cluster-wide name. */
   boolean holds(Pid<?> local, String name);
 
+  /** Until this is called, all that other nodes entrust to this one is returned. */
+  void setPorter(Porter porter);
+
   /** Ends a local process at once. */
   void evict(Pid<?> local, Reason reason);
 

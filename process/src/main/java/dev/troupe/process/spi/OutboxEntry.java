@@ -137,6 +137,11 @@ public abstract class OutboxEntry {
         });
   }
 
+  /** The oldest entry that may be for the same process. Hold the outbox's lock. */
+  protected final @Nullable OutboxEntry firstInItsLane() {
+    return lane == null ? null : outbox.firstIn(lane);
+  }
+
   final CallbackOrder order() {
     return Objects.requireNonNull(order);
   }

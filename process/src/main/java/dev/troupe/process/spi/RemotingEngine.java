@@ -24,6 +24,9 @@ public interface RemotingEngine extends DeliveryEngine, MessagingEngine {
   <T> UnstartedProcess<T> prepare(
       Behavior<T> behavior, @Nullable MailboxLimit mailbox, @Nullable Pid<?> parent);
 
+  /** See {@link HostingEngine#setPorter}. */
+  Porter porter();
+
   /** Whether a local process gets messages under this cluster-wide name. */
   boolean holds(Pid<?> local, String name);
 }

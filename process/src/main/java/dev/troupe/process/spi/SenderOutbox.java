@@ -257,6 +257,10 @@ public final class SenderOutbox implements Attachment {
         });
   }
 
+  @Nullable OutboxEntry firstIn(Object lane) {
+    return lanes.get(lane) instanceof OutboxLane found ? found.first() : null;
+  }
+
   void onResolved(OutboxEntry entry) {
     entry.state = State.RESOLVED;
     unresolved--;

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One topic on one subscribing node. All its methods are for its own steps, but {@link #onFrame}.
+ * One topic on one subscribing node. All its methods are for its own steps, unless they say otherwise.
  */
 final class Relay extends Upstream {
   /** So many subscribers get a frame before the node's other work gets a turn. */
@@ -57,6 +57,9 @@ final class Relay extends Upstream {
   /** All tails of a node may take this part of what its mailboxes may. */
   private static final int SHARE_OF_TAILS = 16;
 
+  /** Looking an entity up costs about as much as entrusting so many requests to its node. */
+  private static final int MOST_ENTRUSTED = 16;
+
   private static final int MOST_ABSENTEES_LISTED = 10_000;
   private static final RelaySubscriber[] NOBODY = {};
   private static final AtomicLongFieldUpdater<Relay> QUEUED =
@@ -75,6 +78,10 @@ final class Relay extends Upstream {
   private boolean headIsOwed = true;
 
   private boolean lingering;
+
+  /** Any thread counts, and may lose a count. */
+  private byte entrusted;
+
   private volatile boolean paused;
   private volatile long queued;
   private @Nullable Fetches fetches;
@@ -221,6 +228,15 @@ final class Relay extends Upstream {
       owner.send(new TopicMessage.Pause(name(), number));
       execute(() -> resume(number));
     }
+  }
+
+  /** See {@link RelayKind#wayForARequest}. Any thread, since a wrong answer only costs time. */
+  @Nullable NodeId wayForARequest() {
+    if (entrusted < MOST_ENTRUSTED && isAttached() && suspension() == null && link() instanceof Link owner && !owner.node().equals(kind.engine.id())) {
+      entrusted++;
+      return owner.node();
+    }
+    return null;
   }
 
   void onMessage(TopicMessage.ToRelay message) {

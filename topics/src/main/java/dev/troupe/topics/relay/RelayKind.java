@@ -1,5 +1,7 @@
 package dev.troupe.topics.relay;
 
+import org.jspecify.annotations.Nullable;
+import dev.troupe.process.NodeId;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.names.resource.Resources;
 import dev.troupe.process.Pid;
@@ -81,6 +83,11 @@ public final class RelayKind {
     var request = new HeadRequest(engine, new TopicName(name, id));
     fetch(id, TopicMessage.Fetch.HEAD_ONLY, request, true);
     return request.reply();
+  }
+
+  /** The node to which a request can be entrusted, or null if its entity is to be looked up. */
+  public @Nullable NodeId wayForARequest(String id) {
+    return byId.get(id) instanceof Relay relay ? relay.wayForARequest() : null;
   }
 
   /** Tells {@code then}, on any thread, who subscribes on this node. */
