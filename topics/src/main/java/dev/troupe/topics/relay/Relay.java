@@ -31,6 +31,12 @@ import org.jspecify.annotations.Nullable;
  * One topic on one subscribing node. All its methods are for its own steps, unless they say otherwise.
  */
 final class Relay extends Upstream {
+  /** See {@link #readAhead}. */
+  static final int DEPTHS = 5;
+
+  /** The misses of more subscribers overlap in their own fan-out. */
+  private static final int READ_AHEAD_IN_A_ROUND = 4;
+
   /** So many subscribers get a frame before the node's other work gets a turn. */
   private static final int SLICE = 256;
 
@@ -213,21 +219,38 @@ final class Relay extends Upstream {
   /**
    * From the thread that has the frame. If too many are queued, it asks the owner to leave some
    * out.
+   *
+   * @param round if not null, the caller never hands the frame out itself
    */
-  void onFrame(long number, TopicEntry entry, boolean isForAWorker) {
+  void onFrame(long number, TopicEntry entry, @Nullable FrameRound round) {
     long cost = isIdle() ? 0 : COST_OF_A_FRAME + size + entry.weight() / BYTES_A_DELIVERY;
     boolean full = cost > 0 && QUEUED.addAndGet(this, cost) > MOST_QUEUED;
     var step = new FrameStep(number, entry, cost);
-    if (isForAWorker) {
-      executeOnAWorker(step);
-    } else {
+    if (round == null) {
       execute(step);
+    } else if (enqueue(step)) {
+      round.add(this, step);
     }
     if (full && !paused && link() instanceof Link owner) {
       paused = true;
       owner.send(new TopicMessage.Pause(name(), number));
       execute(() -> resume(number));
     }
+  }
+
+  /** Brings into the cache what lies so many references away, for the first few subscribers. */
+  int readAhead(int depth) {
+    int sum = depth == 0 ? (int) (attachment() + offset) : subscribers.length;
+    for (int index = 0; depth > 1 && index < Math.min(size, READ_AHEAD_IN_A_ROUND); index++) {
+      RelaySubscriber subscriber = subscribers[index];
+      sum +=
+          switch (depth) {
+            case 2 -> subscriber.isLagging() ? 1 : 0;
+            case 3 -> subscriber.readAhead();
+            default -> subscriber.readRowsAhead(true);
+          };
+    }
+    return sum;
   }
 
   /** See {@link RelayKind#wayForARequest}. Any thread, since a wrong answer only costs time. */

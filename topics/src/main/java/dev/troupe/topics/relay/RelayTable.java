@@ -1,5 +1,6 @@
 package dev.troupe.topics.relay;
 
+import dev.troupe.topics.wire.FrameBatch;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.process.spi.DeliveryEngine;
@@ -54,10 +55,23 @@ public final class RelayTable {
     pagesOfTheProven = new PageBudget(engine, 64);
   }
 
-  public void onFrame(long attachment, TopicEntry entry, boolean isForAWorker) {
+  public void onFrame(long attachment, TopicEntry entry) {
     if (find(attachment) instanceof Relay relay) {
-      relay.onFrame(attachment, entry, isForAWorker);
+      relay.onFrame(attachment, entry, null);
     }
+  }
+
+  public void onFrames(FrameBatch frames) {
+    var round = new FrameRound(engine, frames.size());
+    for (int index = 0; index < frames.size(); index++) {
+      round.readAhead(find(frames.attachment(index)));
+    }
+    for (int index = 0; index < frames.size(); index++) {
+      if (find(frames.attachment(index)) instanceof Relay relay) {
+        relay.onFrame(frames.attachment(index), frames.entry(index), round);
+      }
+    }
+    round.start();
   }
 
   public void onMessage(TopicMessage.ToRelay message) {

@@ -62,13 +62,15 @@ abstract class SerialExecutor {
 
   /** For work that may take long. It keeps its place in the order, but the caller never runs it. */
   final void executeOnAWorker(Runnable work) {
-    executeOnAWorker(stepOf(work));
-  }
-
-  final void executeOnAWorker(Step step) {
+    Step step = stepOf(work);
     if (enqueue(step)) {
       runLater(step, step);
     }
+  }
+
+  /** For a worker, after {@link #enqueue} has returned true for that step. */
+  final void runClaimed(@Nullable Step step) {
+    runSteps(step, STEPS_A_TURN);
   }
 
   /** Only from a step: {@code step} runs after that one has ended, and before all others. */
@@ -91,7 +93,7 @@ abstract class SerialExecutor {
    * Returns whether it was idle, so that the caller must see to the steps. This one is then not
    * stored, since a young object in an old one is work for the collector.
    */
-  private boolean enqueue(Step step) {
+  final boolean enqueue(Step step) {
     while (true) {
       Object before = newest;
       step.next = before instanceof Step older ? older : null;
@@ -120,7 +122,7 @@ abstract class SerialExecutor {
   /** {@code next} is the step that will run first, if that is known. */
   private void runLater(@Nullable Step unstored, @Nullable Step next) {
     WorkClass queue = next != null && next.isAfterAFault() ? WorkClass.SIGNAL : WorkClass.LIVE;
-    engine().execute(queue, () -> runSteps(unstored, STEPS_A_TURN));
+    engine().execute(queue, () -> runClaimed(unstored));
   }
 
   private static boolean runInItsClass(Step step) {

@@ -1,5 +1,6 @@
 package dev.troupe.topics.runtime;
 
+import dev.troupe.topics.wire.FrameBatch;
 import dev.troupe.topics.admission.NodeAdmission;
 import dev.troupe.topics.relay.RelayTable;
 import dev.troupe.topics.submit.Submissions;
@@ -21,8 +22,13 @@ record Dispatcher(
     OwedLists lists)
     implements Link.Listener {
   @Override
-  public void onFrame(long attachment, TopicEntry entry, boolean isForAWorker) {
-    relays.onFrame(attachment, entry, isForAWorker);
+  public void onFrame(long attachment, TopicEntry entry) {
+    relays.onFrame(attachment, entry);
+  }
+
+  @Override
+  public void onFrames(FrameBatch frames) {
+    relays.onFrames(frames);
   }
 
   @Override

@@ -58,8 +58,11 @@ public interface Link {
 
   /** Takes what links bring. It may be called on the network's thread, so it must be brief. */
   interface Listener {
-    /** If it {@code isForAWorker}, the caller does not hand it to the subscribers itself. */
-    void onFrame(long attachment, TopicEntry entry, boolean isForAWorker);
+    /** The caller may have to hand it to the subscribers itself. */
+    void onFrame(long attachment, TopicEntry entry);
+
+    /** A worker hands these to the subscribers. The batch is valid only during the call. */
+    void onFrames(FrameBatch frames);
 
     void onToRelay(TopicMessage.ToRelay message);
 

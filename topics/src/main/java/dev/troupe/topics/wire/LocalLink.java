@@ -58,7 +58,7 @@ final class LocalLink implements Link {
 
   @Override
   public boolean offer(long attachment, Frame frame) {
-    listener.onFrame(attachment, frame.entry(), false);
+    listener.onFrame(attachment, frame.entry());
     return true;
   }
 

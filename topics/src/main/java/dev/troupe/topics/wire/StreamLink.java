@@ -77,6 +77,8 @@ final class StreamLink implements Link, Receiver {
   /** The attachments of the latest frames, each in the place that its low bits name. */
   private final long[] latest = new long[16];
 
+  private final FrameBatch quietFrames = new FrameBatch();
+
   private volatile long nextOwnerAnsweredAt;
   private volatile @Nullable Long endedAt;
   private volatile boolean peerIsDraining;
@@ -213,17 +215,37 @@ final class StreamLink implements Link, Receiver {
           long attachment = in.readLong();
           var position = new Position(in.readLong(), in.readLong());
           byte[] entry = Arrays.copyOfRange(bytes, offset + Frame.HEADER_BYTES, offset + length);
-          listener.onFrame(attachment, new TopicEntry(position, entry), isQuiet(attachment));
+          onEntry(attachment, new TopicEntry(position, entry));
         }
         case ACCEPTED_TAG -> {
           long ticket = in.readLong();
           var accepted = new Receipt.Accepted(new Position(in.readLong(), in.readLong()), false);
           listener.onOutcome(new TopicMessage.Outcome(ticket, accepted));
         }
-        default -> onMessage(codec.decode(in, TopicMessage.class));
+        default -> {
+          onFramesEnd();
+          onMessage(codec.decode(in, TopicMessage.class));
+        }
       }
     } finally {
       in.release();
+    }
+  }
+
+  private void onEntry(long attachment, TopicEntry entry) {
+    if (!isQuiet(attachment)) {
+      onFramesEnd();
+      listener.onFrame(attachment, entry);
+    } else if (quietFrames.add(attachment, entry)) {
+      onFramesEnd();
+    }
+  }
+
+  @Override
+  public void onFramesEnd() {
+    if (quietFrames.size() > 0) {
+      listener.onFrames(quietFrames);
+      quietFrames.clear();
     }
   }
 
