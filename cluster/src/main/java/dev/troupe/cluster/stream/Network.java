@@ -25,6 +25,9 @@ public interface Network {
     return false;
   }
 
+  /** Lets packets and tasks wait for the next multiple of so many nanoseconds, unless that is 0. */
+  default void readEvery(long nanos) {}
+
   /** Runs a task after a delay. */
   void schedule(long delayNanos, Runnable task);
 

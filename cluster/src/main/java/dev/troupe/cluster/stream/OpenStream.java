@@ -408,6 +408,10 @@ final class OpenStream implements Stream {
     releaseWaiters();
   }
 
+  boolean isOnBeat() {
+    return pacer.isOnBeat();
+  }
+
   long unansweredFor(long now) {
     return now - answeredAt;
   }

@@ -20,6 +20,11 @@ final class Pacer {
 
   private static final int LONGEST_BEAT_MILLIS = 10;
 
+  /** A round then has three packets or more, and a hop takes a fifth longer. */
+  private static final int READS_A_BEAT = 5;
+
+  private static final int STREAMS_FOR_READING_IN_ROUNDS = 3 * READS_A_BEAT;
+
   /** A post takes four hops, and admission's probe two, which must stay below its target. */
   private static final long BEAT_IN_A_RECOVERY = 5 * Timing.MILLISECOND;
 
@@ -38,7 +43,13 @@ final class Pacer {
   private static final int EARLY_VERDICT_BEATS = 6;
 
   private static final double TOLERATED_RATE = 0.75;
+
+  /** For each millisecond of the beat, since a tick without a longer one makes more packets. */
   private static final int TICKS_BEFORE_RECHECK = 60;
+
+  /** One slow tick is more likely a pause on either node than senders who wait for the beat. */
+  private static final int SLOW_TICKS_BEFORE_LEAVING = 3;
+
   private static final int LONGEST_REST_TICKS = 60;
 
   private final Network network;
@@ -54,6 +65,7 @@ final class Pacer {
   private int beats;
   private long ticksInState;
   private int restTicks;
+  private int slowTicks;
   private int recoveryTicks;
   private double rateOffBeat;
   private long tickedAt;
@@ -78,6 +90,14 @@ final class Pacer {
   static long beatAmong(int streams, boolean isShortOfCores) {
     int millis = Math.max(1, streams / STREAMS_A_MILLISECOND) * (isShortOfCores ? 2 : 1);
     return Math.min(millis, LONGEST_BEAT_MILLIS) * Timing.MILLISECOND;
+  }
+
+  /**
+   * The nanoseconds between reads of the sockets, or 0 if each packet is read as it comes. Each
+   * read wakes several threads, and the packets of many peers come one by one.
+   */
+  static long readPeriodAmong(int streamsOnBeat, long beat) {
+    return streamsOnBeat >= STREAMS_FOR_READING_IN_ROUNDS ? beat / READS_A_BEAT : 0;
   }
 
   /** Asks for a flush. Any thread. */
@@ -117,13 +137,14 @@ final class Pacer {
     if (recoveryTicks > 0) {
       beat = Math.max(beat, BEAT_IN_A_RECOVERY);
       onBeat = true;
-      ticksInState = TICKS_BEFORE_RECHECK;
+      ticksInState = ticksBeforeRecheck();
       return;
     }
     recoveryTicks = 0;
+    slowTicks = onBeat && rate < rateOffBeat / 2 ? slowTicks + 1 : 0;
     if (onBeat && ticksInState == 1 && rate < TOLERATED_RATE * rateOffBeat) {
       failTrial();
-    } else if (onBeat && (ticksInState >= TICKS_BEFORE_RECHECK || rate < rateOffBeat / 2)) {
+    } else if (onBeat && (ticksInState >= ticksBeforeRecheck() || slowTicks >= SLOW_TICKS_BEFORE_LEAVING)) {
       leaveBeat(0);
     } else if (!onBeat && busy && ticksInState > restTicks) {
       onBeat = true;
@@ -131,6 +152,14 @@ final class Pacer {
       ticksInState = 0;
       rateOffBeat = rate;
     }
+  }
+
+  boolean isOnBeat() {
+    return onBeat;
+  }
+
+  private long ticksBeforeRecheck() {
+    return TICKS_BEFORE_RECHECK * Math.max(1, beat / Timing.MILLISECOND);
   }
 
   private double rateSinceTick(long now) {

@@ -250,6 +250,8 @@ public final class StreamManager implements Streams {
     tickedAt = now;
     int streams = openStreams.all().size();
     beat = Pacer.beatAmong(streams, network.isShortOfCores());
+    int onBeat = (int) openStreams.all().stream().filter(OpenStream::isOnBeat).count();
+    network.readEvery(Pacer.readPeriodAmong(onBeat, beat));
     for (OpenStream stream : openStreams.all()) {
       stream.tick(now, streams, beat);
       Address address = stream.peer().address();

@@ -2,6 +2,7 @@ package dev.troupe.cluster.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.concurrent.locks.LockSupport;
 import dev.troupe.process.schedule.LoopThread;
 import dev.troupe.process.schedule.OwnThreads;
 import dev.troupe.process.schedule.Scheduler;
@@ -97,8 +98,8 @@ public final class SharedEventLoop extends SingleThreadIoEventLoop {
     }
 
     @Override
-    public boolean isEnding() {
-      return isShuttingDown();
+    public boolean needsOwnThread() {
+      return isShuttingDown() || period > 0;
     }
   }
 
@@ -106,6 +107,8 @@ public final class SharedEventLoop extends SingleThreadIoEventLoop {
   private final boolean isCentral;
 
   private volatile @Nullable SharedLoop shared;
+  private volatile long period;
+  private long nextRoundAt = System.nanoTime();
 
   SharedEventLoop(String name, IoHandlerFactory handlers) {
     this(null, threadsCalled(name), handlers);
@@ -155,6 +158,11 @@ public final class SharedEventLoop extends SingleThreadIoEventLoop {
     }
   }
 
+  /** Unless this is 0, its own thread runs it, and begins a round only once in so many nanoseconds. */
+  void setPeriod(long nanos) {
+    period = nanos;
+  }
+
   /** Null if the loop is not shared. */
   @Nullable LoopThread threadInCharge() {
     return shared instanceof SharedLoop loop ? loop.threadInCharge() : null;
@@ -181,8 +189,18 @@ public final class SharedEventLoop extends SingleThreadIoEventLoop {
     if (shared instanceof SharedLoop loop) {
       loop.lend();
     }
+    awaitNextRound();
     // A worker may have taken the task by which Netty keeps an ending loop from waiting.
     return isShuttingDown() ? serveReadySockets() : super.runIo();
+  }
+
+  private void awaitNextRound() {
+    long nanos = period;
+    if (nanos > 0) {
+      LockSupport.parkNanos(this, Math.min(nanos, nextRoundAt - System.nanoTime()));
+      long now = System.nanoTime();
+      nextRoundAt = now + nanos - Math.floorMod(now, nanos);
+    }
   }
 
   /**

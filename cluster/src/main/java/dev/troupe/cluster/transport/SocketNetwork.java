@@ -187,6 +187,11 @@ final class SocketNetwork implements Network {
   }
 
   @Override
+  public void readEvery(long nanos) {
+    loop.setPeriod(nanos);
+  }
+
+  @Override
   public void execute(Runnable task) {
     try {
       loop.execute(() -> run(task));

@@ -24,8 +24,8 @@ public final class SharedLoop implements AutoCloseable {
      */
     long runRound();
 
-    /** Whether its own thread needs it back, in order to end. */
-    boolean isEnding();
+    /** Whether its own thread needs it back, as in order to end. */
+    boolean needsOwnThread();
   }
 
   /** The watchdog calls the loop's own thread far sooner, but pings do not depend on it. */
@@ -97,7 +97,7 @@ public final class SharedLoop implements AutoCloseable {
     if (!lent) {
       return false;
     }
-    if (rounds.isEnding()) {
+    if (rounds.needsOwnThread()) {
       callOwnThread();
     } else if (permit.request() && !isHeldBy(Thread.currentThread())) {
       loops.onDue();
@@ -127,7 +127,7 @@ public final class SharedLoop implements AutoCloseable {
   }
 
   private boolean mayBeLent() {
-    return loops.areWelcome() && !rounds.isEnding() && !(isCentral && load.isHigh());
+    return loops.areWelcome() && !rounds.needsOwnThread() && !(isCentral && load.isHigh());
   }
 
   private void standBy() {
