@@ -25,6 +25,7 @@ abstract class Trust {
   private @Nullable Lease lease;
 
   private int version;
+  private byte part;
 
   Trust(Chat chat) {
     this.chat = chat;
@@ -44,7 +45,7 @@ abstract class Trust {
   public final boolean trusts(String room) {
     return (lease instanceof Lease last
             && last.isHeldAt(chat.nanoTime())
-            && last.version() == version)
+            && isUpToDate(last))
         || examine(room);
   }
 
@@ -52,7 +53,7 @@ abstract class Trust {
   final boolean trusts(String room, Object post) {
     return (lease instanceof Lease last
             && chat.leases().wasHeldWith(last, post)
-            && last.version() == version)
+            && isUpToDate(last))
         || examine(room);
   }
 
@@ -66,10 +67,19 @@ abstract class Trust {
     return !present.isHeldAt(now) || !(present.covers(readAt) || present.covers(now - LATELY));
   }
 
+  private boolean isUpToDate(Lease last) {
+    int latest = last.version();
+    if (latest != version && last.hasSpared(part, version)) {
+      version = latest;
+    }
+    return latest == version;
+  }
+
   private boolean examine(String room) {
     Lease present = chat.leases().of(user());
     boolean isHeld = present.isHeldAt(chat.nanoTime());
     version = present.version();
+    part = Lease.partOf(user());
     lease = null;
     if (isHeld
         && present.covers(readAt)

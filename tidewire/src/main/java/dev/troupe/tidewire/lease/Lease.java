@@ -1,15 +1,18 @@
 package dev.troupe.tidewire.lease;
 
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
+import java.util.Arrays;
 
 /** This node's right to go by its copies of the memberships of one shard's users. Thread-safe. */
 public final class Lease {
   /** As long as it takes to notice a silent node, for which a leave waits anyway. */
   static final long TERM = Duration.ofSeconds(3).toNanos();
 
-  private static final AtomicIntegerFieldUpdater<Lease> VERSION =
-      AtomicIntegerFieldUpdater.newUpdater(Lease.class, "version");
+  /** A revision outdates only the copies of its user's part of the shard. */
+  private static final int PARTS = 64;
+
+  /** For each part, the last version that has outdated it. It is written before that version. */
+  private final int[] outdatedBy = new int[PARTS];
 
   private volatile long until;
   private volatile long since;
@@ -37,8 +40,20 @@ public final class Lease {
     return version;
   }
 
-  void outdate() {
-    VERSION.incrementAndGet(this);
+  /** The part of its shard that a user is in. */
+  public static byte partOf(String user) {
+    return (byte) (user.hashCode() & (PARTS - 1));
+  }
+
+  /** Whether the versions after {@code earlier} have left a part alone, up to the last one read. */
+  public boolean hasSpared(byte part, int earlier) {
+    return outdatedBy[part] - earlier <= 0;
+  }
+
+  synchronized void outdate(String user) {
+    int next = version + 1;
+    outdatedBy[partOf(user)] = next;
+    version = next;
   }
 
   long until() {
@@ -49,8 +64,10 @@ public final class Lease {
     until = end;
   }
 
-  void beginAnew(long now) {
+  synchronized void beginAnew(long now) {
     since = now;
-    outdate();
+    int next = version + 1;
+    Arrays.fill(outdatedBy, next);
+    version = next;
   }
 }
