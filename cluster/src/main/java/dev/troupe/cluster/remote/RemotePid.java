@@ -1,10 +1,10 @@
 package dev.troupe.cluster.remote;
 
-import dev.troupe.process.spi.Porter;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.spi.AnyPid;
 import dev.troupe.process.spi.MessagingEngine;
+import dev.troupe.process.spi.Porter;
 import dev.troupe.process.spi.Watch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

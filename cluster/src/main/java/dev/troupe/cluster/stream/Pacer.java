@@ -144,7 +144,8 @@ final class Pacer {
     slowTicks = onBeat && rate < rateOffBeat / 2 ? slowTicks + 1 : 0;
     if (onBeat && ticksInState == 1 && rate < TOLERATED_RATE * rateOffBeat) {
       failTrial();
-    } else if (onBeat && (ticksInState >= ticksBeforeRecheck() || slowTicks >= SLOW_TICKS_BEFORE_LEAVING)) {
+    } else if (onBeat
+        && (ticksInState >= ticksBeforeRecheck() || slowTicks >= SLOW_TICKS_BEFORE_LEAVING)) {
       leaveBeat(0);
     } else if (!onBeat && busy && ticksInState > restTicks) {
       onBeat = true;

@@ -2,7 +2,6 @@ package dev.troupe.cluster.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.concurrent.locks.LockSupport;
 import dev.troupe.process.schedule.LoopThread;
 import dev.troupe.process.schedule.OwnThreads;
 import dev.troupe.process.schedule.Scheduler;
@@ -22,6 +21,7 @@ import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -158,7 +158,9 @@ public final class SharedEventLoop extends SingleThreadIoEventLoop {
     }
   }
 
-  /** Unless this is 0, its own thread runs it, and begins a round only once in so many nanoseconds. */
+  /**
+   * Unless this is 0, its own thread runs it, and begins a round only once in so many nanoseconds.
+   */
   void setPeriod(long nanos) {
     period = nanos;
   }

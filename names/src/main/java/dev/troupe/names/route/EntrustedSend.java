@@ -1,11 +1,11 @@
 package dev.troupe.names.route;
 
-import dev.troupe.process.spi.UntypedRecipients;
 import dev.troupe.names.NameUnavailableException;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.spi.Porter;
 import dev.troupe.process.spi.SenderOutbox;
+import dev.troupe.process.spi.UntypedRecipients;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +60,8 @@ final class EntrustedSend extends SendByName implements Porter.Outcome {
     add();
     extendTrailTo(node);
     try {
-      if (isWaiting() && !route.routes.router.resolver.anyPidOn(node).entrust(route.name(), message, this)) {
+      if (isWaiting()
+          && !route.routes.router.resolver.anyPidOn(node).entrust(route.name(), message, this)) {
         onReturned();
       }
     } catch (RuntimeException unfit) {

@@ -1,11 +1,11 @@
 package dev.troupe.names.route;
 
-import dev.troupe.process.spi.AnyPid;
 import dev.troupe.process.NodeId;
-import java.util.function.Consumer;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.spi.AnyPid;
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /** What routes need to be told. Thread-safe, and nothing blocks. */
 public interface NameResolver {

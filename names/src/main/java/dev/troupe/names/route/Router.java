@@ -1,11 +1,11 @@
 package dev.troupe.names.route;
 
-import dev.troupe.process.spi.Porter;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.spi.HostingEngine;
+import dev.troupe.process.spi.Porter;
 import dev.troupe.process.time.Alarm;
 import dev.troupe.process.time.LogThrottle;
 import java.time.Duration;

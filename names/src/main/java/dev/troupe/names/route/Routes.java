@@ -1,9 +1,9 @@
 package dev.troupe.names.route;
 
-import dev.troupe.process.spi.AnyPid;
-import dev.troupe.process.Pid;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.NodeId;
+import dev.troupe.process.Pid;
+import dev.troupe.process.spi.AnyPid;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;

@@ -1,9 +1,9 @@
 package dev.troupe.names.route;
 
-import dev.troupe.process.NodeId;
 import dev.troupe.names.NameUnavailableException;
 import dev.troupe.names.rpc.NamesTiming;
 import dev.troupe.process.InvalidMessageException;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Undelivered;
 import dev.troupe.process.spi.AnyPid;

@@ -1,6 +1,5 @@
 package dev.troupe.names.runtime;
 
-import dev.troupe.process.spi.AnyPid;
 import dev.troupe.names.Placement;
 import dev.troupe.names.directory.LookupResult;
 import dev.troupe.names.keeping.EntityLocator;
@@ -12,6 +11,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.WorkClass;
+import dev.troupe.process.spi.AnyPid;
 import java.time.Duration;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package dev.troupe.process.spi;
 
-import java.util.function.Supplier;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Recipient;
@@ -8,6 +7,7 @@ import dev.troupe.process.message.Opaque;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -43,9 +43,7 @@ abstract class Trust {
 
   /** For a request, or for what has been read on its behalf. */
   public final boolean trusts(String room) {
-    return (lease instanceof Lease last
-            && last.isHeldAt(chat.nanoTime())
-            && isUpToDate(last))
+    return (lease instanceof Lease last && last.isHeldAt(chat.nanoTime()) && isUpToDate(last))
         || examine(room);
   }
 

@@ -28,7 +28,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One topic on one subscribing node. All its methods are for its own steps, unless they say otherwise.
+ * One topic on one subscribing node. All its methods are for its own steps, unless they say
+ * otherwise.
  */
 final class Relay extends Upstream {
   /** See {@link #readAhead}. */
@@ -255,7 +256,11 @@ final class Relay extends Upstream {
 
   /** See {@link RelayKind#wayForARequest}. Any thread, since a wrong answer only costs time. */
   @Nullable NodeId wayForARequest() {
-    if (entrusted < MOST_ENTRUSTED && isAttached() && suspension() == null && link() instanceof Link owner && !owner.node().equals(kind.engine.id())) {
+    if (entrusted < MOST_ENTRUSTED
+        && isAttached()
+        && suspension() == null
+        && link() instanceof Link owner
+        && !owner.node().equals(kind.engine.id())) {
       entrusted++;
       return owner.node();
     }

@@ -1,9 +1,8 @@
 package dev.troupe.topics.relay;
 
-import org.jspecify.annotations.Nullable;
-import dev.troupe.process.NodeId;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.names.resource.Resources;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.spi.AnyPid;
@@ -32,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The relays of one kind of topic on this node. Thread-safe. */
 public final class RelayKind {

@@ -1,9 +1,9 @@
 package dev.troupe.topics.relay;
 
-import dev.troupe.topics.wire.FrameBatch;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.process.spi.DeliveryEngine;
+import dev.troupe.topics.wire.FrameBatch;
 import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.TopicEntry;
 import dev.troupe.topics.wire.TopicMessage;

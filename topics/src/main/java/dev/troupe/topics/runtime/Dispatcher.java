@@ -1,9 +1,9 @@
 package dev.troupe.topics.runtime;
 
-import dev.troupe.topics.wire.FrameBatch;
 import dev.troupe.topics.admission.NodeAdmission;
 import dev.troupe.topics.relay.RelayTable;
 import dev.troupe.topics.submit.Submissions;
+import dev.troupe.topics.wire.FrameBatch;
 import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.TopicAnswer;
 import dev.troupe.topics.wire.TopicEntry;
