@@ -22,11 +22,12 @@ public class SeatLoad {
   static final ExecutorService helpers = Executors.newFixedThreadPool(12);
   static final SplittableRandom random = new SplittableRandom();
   static final Chain EMPTY = new Chain(new Epoch(1, 0, 0, 0), 0, 3_600_000, 1 << 30, 0, Block.origin(0));
-  static final long[] last = new long[ROOMS], round = new long[ROOMS];
+  static final long[] last = new long[ROOMS], round = new long[ROOMS], before = new long[ROOMS];
   static final CommitEncoder encoder = new CommitEncoder();
   static final Map<String, List<Long>> waits = new TreeMap<>();
   static final Map<String, LongAdder> cpu = new ConcurrentSkipListMap<>();
   static final AtomicInteger open = new AtomicInteger();
+  static final long AUTHOR = 0x1234_5678_9ABC_DEF1L;
   static StorePipeline store;
   static Storage storage;
 
@@ -43,8 +44,8 @@ public class SeatLoad {
       while (open.get() > 20) LockSupport.parkNanos(200_000);
       write("fill", all);
     }
-    phase("warm", 50, 40_000, 0, 0, 0);
-    phase("calm", 30, 40_000, 800, 400, 0);
+    phase("warm", Integer.getInteger("warm", 50), 40_000, 0, 0, 0);
+    phase("calm", Integer.getInteger("calm", 60), 40_000, 800, 400, 0);
     phase("recovery", 10, 40_000, 50_000, 10_000, 15_000);
     storage.close();
     long began = System.nanoTime();
@@ -58,7 +59,7 @@ public class SeatLoad {
   static void phase(String name, int seconds, int posts, int records, int fetches, int promises) throws Exception {
     while (open.get() > 0) Thread.sleep(1);
     loop.submit(() -> { waits.clear(); cpu.clear(); }).get();
-    long began = System.nanoTime(), cpuBefore = processNanos();
+    long began = System.nanoTime(), cpuBefore = processNanos(), writtenBefore = written(), rocksBefore = rocksTicks();
     for (int tick = 0; tick < seconds * 200; tick++) {
       LockSupport.parkNanos(began + tick * 5_000_000L - System.nanoTime());
       List<LogMessage.Request> all = new ArrayList<>(), reads = new ArrayList<>();
@@ -80,7 +81,7 @@ public class SeatLoad {
       }
       for (int i = 0; i < fetches / 200; i++) {
         int id = room();
-        var fetch = new LogQuestion.Fetch(name("room/", id), EMPTY.epoch(), new Mark(last[id], 1), Math.max(0, last[id] - 16), last[id], 1 << 17, false);
+        var fetch = new LogQuestion.Fetch(name("room/", id), EMPTY.epoch(), new Mark(last[id], AUTHOR), Math.max(0, last[id] - 16), last[id], 1 << 17, false);
         job("history", done -> Adapter.fetch(store, id % SHARDS, fetch, done));
       }
     }
@@ -88,6 +89,7 @@ public class SeatLoad {
     double took = (System.nanoTime() - began) / 1e9;
     loop.submit(() -> {
       System.out.printf("%s: %.1f s, %.2f cores", name, took, (processNanos() - cpuBefore) / 1e9 / took);
+      System.out.printf(", RocksDB %.3f, %.0f B a commit", (rocksTicks() - rocksBefore) / 100.0 / took, (written() - writtenBefore) / took / posts);
       cpu.forEach((kind, nanos) -> System.out.printf(", %s %.3f", kind, nanos.sum() / 1e9 / took));
       waits.forEach((kind, all) -> {
         Collections.sort(all);
@@ -118,10 +120,12 @@ public class SeatLoad {
   static LogMessage.Request post(int id) {
     byte[] payload = bytes(random.nextInt(100, 260));
     var record = ByteBuffer.allocate(Block.RECORD_HEADER_BYTES + payload.length);
-    Block.putRecord(record, 0, payload, 0, payload.length);
+    Block.putRecord(record, random.nextLong(), payload, 0, payload.length);
     long after = last[id]++;
-    var block = new Block(after, Math.min(after, 1), 1, 1, 0, 0, Bytes.copyOf(record.array()));
-    Head head = Head.NONE.with(new Version(new Ballot(round[id], 1), last[id])).with(EMPTY.with(block));
+    long now = System.currentTimeMillis();
+    var block = new Block(after, after == 0 ? 0 : AUTHOR, AUTHOR, 1, now, before[id], Bytes.copyOf(record.array()));
+    before[id] = block.bytesThrough();
+    Head head = Head.NONE.with(new Version(new Ballot(round[id], 1), last[id])).with(EMPTY.with(block).dated(now));
     return new LogMessage.Request(id % SHARDS, 1, encoder.pack(name("room/", id), head));
   }
 
@@ -133,6 +137,28 @@ public class SeatLoad {
 
   static Bytes name(String kind, int id) {
     return Bytes.copyOf((kind + id).getBytes());
+  }
+
+  static long written() {
+    try {
+      return Files.readAllLines(Path.of("/proc/self/io")).stream().filter(it -> it.startsWith("write_bytes")).mapToLong(it -> Long.parseLong(it.split(" ")[1])).sum();
+    } catch (java.io.IOException failure) {
+      throw new java.io.UncheckedIOException(failure);
+    }
+  }
+
+  static long rocksTicks() {
+    try (var threads = Files.list(Path.of("/proc/self/task"))) {
+      long sum = 0;
+      for (Path thread : threads.toList()) {
+        String stat = Files.readString(thread.resolve("stat"));
+        String[] fields = stat.substring(stat.lastIndexOf(')')).split(" ");
+        sum += stat.contains("(rocksdb") ? Long.parseLong(fields[12]) + Long.parseLong(fields[13]) : 0;
+      }
+      return sum;
+    } catch (java.io.IOException failure) {
+      throw new java.io.UncheckedIOException(failure);
+    }
   }
 
   static long processNanos() {

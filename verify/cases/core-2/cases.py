@@ -106,7 +106,7 @@ def damaged_files(r, control):
     """One node of three is killed, one kind of file is damaged in both of its stores, and it starts again. Saves need all three."""
     import glob, random
     r.app = 'Flood'; N = r.up(3); a, x = N[0], N[2]; wrong = []
-    for kind, how in [c.split(':') for c in env('DAMAGE', '*.blob:cut *.blob:zero *.blob:noise *.blob:empty *.sst:cut *.sst:end *.sst:noise MANIFEST*:cut MANIFEST*:zero MANIFEST*:empty *.log:zero *.log:cut OPTIONS*:zero IDENTITY:zero CURRENT:zero SYNCED:zero').split()]:
+    for kind, how in [c.split(':') for c in env('DAMAGE', 'volume-*:cut volume-*:zero volume-*:noise volume-*:empty *.sst:cut *.sst:end *.sst:noise MANIFEST*:cut MANIFEST*:zero MANIFEST*:empty *.log:zero *.log:cut OPTIONS*:zero IDENTITY:zero CURRENT:zero SYNCED:zero').split()]:
         a('each', 'doc', 0, 100, 'edit', 30000, 20, 8); [a.ok('each', 'small', 0, 1, 'edit', 10, 1, 8)]
         if not glob.glob(f'{x.data}/logs/{kind}'): x.kill(); x.start()('App.ready'); r.well()
         before = a('each', 'doc', 0, 100, 'read', 0, 100, 8); x.kill(); files = glob.glob(f'{x.data}/logs/{kind}') + glob.glob(f'{x.data}/state/{kind}')

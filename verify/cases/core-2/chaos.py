@@ -46,7 +46,7 @@ def fault(r, f, R):
         for x in some: x.kill()
         for x in some:
             for p in glob.glob(x.data + '/logs/*') + glob.glob(x.data + '/state/*'):
-                if (n := os.path.getsize(p)) and R.random() < (.7 if p.endswith(('.log', '.sst', '.blob')) else .07):
+                if (n := os.path.getsize(p)) and R.random() < (.7 if p.endswith(('.log', '.sst')) or 'volume-' in p else .07):
                     with open(p, 'r+b') as o:
                         how = R.choice(['cut', 'zero', 'noise']); o.seek(at := R.randrange(n)); say(' ', how, p[len(r.dir):], at, n)
                         o.truncate() if how == 'cut' else o.write(bytes(min(4096, n - at)) if how == 'zero' else R.randbytes(1))

@@ -23,7 +23,7 @@ class Mounted(Node):
         while shutil.disk_usage(s.folder).free: time.sleep(.1)
     def free(s): s.full = False; s.filler.join()
 def damage(x, R, pattern=None, hows='flip cut empty zero delete'):
-    files = sorted(f for p in (pattern or R.choice(['logs/*.log', 'logs/journal-*', 'logs/*.sst logs/*.blob', 'logs/[A-KM-Z]*', 'state/*.log', 'state/*.sst', 'state/[A-KM-Z]*', '*', 'membership/*', '*/*'])).split() for f in glob.glob(f'{x.data}/{p}') if os.path.isfile(f) and os.path.getsize(f) and 'damaged' not in f)
+    files = sorted(f for p in (pattern or R.choice(['logs/*.log', 'logs/journal-*', 'logs/*.sst logs/volume-*', 'logs/[A-KM-Z]*', 'state/*.log', 'state/*.sst', 'state/[A-KM-Z]*', '*', 'membership/*', '*/*'])).split() for f in glob.glob(f'{x.data}/{p}') if os.path.isfile(f) and os.path.getsize(f) and 'damaged' not in f)
     if not files: return
     f = R.choice(files); how = R.choice(hows.split()); size = os.path.getsize(f); at = R.randrange(size); log('DAMAGE', x.name, f[len(x.data):], how, at, 'of', size)
     if how == 'delete': return os.remove(f)
@@ -60,11 +60,11 @@ def disks(r, control):
             up(two)
         if op == 'damageall':
             each(R.choice([Node.kill, Node.term]), live)
-            for n in two: damage(n, R, 'logs/*.log logs/journal-* logs/*.sst logs/*.blob logs/MANIFEST*'); damage(n, R, 'state/*.log state/*.sst state/MANIFEST*')
+            for n in two: damage(n, R, 'logs/*.log logs/journal-* logs/*.sst logs/volume-* logs/MANIFEST*'); damage(n, R, 'state/*.log state/*.sst state/MANIFEST*')
             up(live)
         if op == 'rot':
             for n in two:
-                for _ in range(3): damage(n, R, 'logs/*.sst logs/*.blob state/*.sst', 'flip cut zero')
+                for _ in range(3): damage(n, R, 'logs/*.sst logs/volume-* state/*.sst', 'flip cut zero')
             z.term(); up([z]); d.check(); r.well(); each(Node.kill, two); each(Node.wipe, two); up(two)
         if op in ('full', 'fullrestart', 'fullall', 'fullcrash', 'fullallcrash'):
             xs = live if 'all' in op else two; each(Mounted.fill, xs); time.sleep(8); toggle()

@@ -22,11 +22,11 @@ def repair_fills_disks(r, control):
         time.sleep(15)
     log(brief(r, ns[2])); warnings(r, 6); log('restart of the full nodes'); full = [ns[1], ns[4]]; each(Node.term, full); r.start(full, secs=20); time.sleep(10); probe(); log(brief(r, ns[2])); return True
 def three_bad_bits(r, control):
-    """Three nodes have one flipped bit in each blob file, and history is read. In the control two have."""
+    """Three nodes have one flipped bit in each volume, and history is read. In the control two have."""
     r.env = {'TROUPE_NODE_SHARDS': '32'}; r.options = ['-Dpad=20000', '-Dunexported=true']; ns = r.found(int(E('N', 5))); assert r.well(); d = Data(r, keys=40, kinds=['Dur.post']); d.fill(times=60); time.sleep(10)
     each(Node.term, ns); assert r.start(ns) and r.well() and not d.check(); R = random.Random(int(E('SEED', 1)))
     for x in ns[:2 if control else 3]:
-        for f in glob.glob(x.data + '/logs/*.blob'): damage(x, R, f[len(x.data) + 1:], 'flip')
+        for f in glob.glob(x.data + '/logs/volume-*'): damage(x, R, f[len(x.data) + 1:], 'flip')
     for _ in range(8):
         bad = d.check(); assert r.well(); log('set aside:', [f.split('/')[-3] for f in glob.glob(r.dir + '/c/*/data/*damaged*')])
         if bad: break

@@ -32,7 +32,7 @@ def warnings(r, n=14):
     for l, k in c.most_common(n): log('  LOG', k, l)
 def brief(r, x=None): return ' | '.join(l[:170] for l in r.troupe('status', at=x or r.live()[0])[1].splitlines() if not re.match(r'NODE|n\d+ +up ', l))[:900]
 def damage(x, R, pattern=None, hows='flip cut empty zero delete'):
-    files = sorted(f for p in (pattern or R.choice(['logs/*.log', 'logs/journal-*', 'logs/*.sst logs/*.blob', 'logs/[A-KM-Z]*', 'state/*.log', 'state/*.sst', 'state/[A-KM-Z]*', '*', 'membership/*', '*/*'])).split() for f in glob.glob(f'{x.data}/{p}') if os.path.isfile(f) and os.path.getsize(f) and 'damaged' not in f)
+    files = sorted(f for p in (pattern or R.choice(['logs/*.log', 'logs/journal-*', 'logs/*.sst logs/volume-*', 'logs/[A-KM-Z]*', 'state/*.log', 'state/*.sst', 'state/[A-KM-Z]*', '*', 'membership/*', '*/*'])).split() for f in glob.glob(f'{x.data}/{p}') if os.path.isfile(f) and os.path.getsize(f) and 'damaged' not in f)
     if not files: return
     f = R.choice(files); how = R.choice(hows.split()); size = os.path.getsize(f); at = R.randrange(size); log('DAMAGE', x.name, f[len(x.data):], how, at, 'of', size)
     if how == 'delete': return os.remove(f)

@@ -40,7 +40,7 @@ def dropped_pages(r, control):
     d.stop(); d.unheard(); return bad | bool(d.check())
 def damage(r, control):
     small(r); r.options = ['-Dpad=3000']; ns = r.found(3); d = Data(r, keys=12); d.delay = (1, 2); assert r.well(); d.fill(times=15); x = ns[2]; x.term(); r.start([x]); bad = False
-    for pattern, how in [(p, h) for p, hs in [('logs/*.blob', 'flip cut'), ('logs/*.sst', 'flip gone'), ('logs/*.log', 'flip'), ('logs/MANIFEST*', 'cut flip'), ('state/*.sst', 'flip'), ('state/*.log', 'zero'), ('membership/*', 'flip'), ('logs/IDENTITY', 'flip zero'), ('state/IDENTITY', 'flip zero'), ('logs/OPTIONS*', 'flip'), ('logs.*', 'flip'), ('format', 'flip')] for h in hs.split()]:
+    for pattern, how in [(p, h) for p, hs in [('logs/volume-*', 'flip cut'), ('logs/*.sst', 'flip gone'), ('logs/*.log', 'flip'), ('logs/MANIFEST*', 'cut flip'), ('state/*.sst', 'flip'), ('state/*.log', 'zero'), ('membership/*', 'flip'), ('logs/IDENTITY', 'flip zero'), ('state/IDENTITY', 'flip zero'), ('logs/OPTIONS*', 'flip'), ('logs.*', 'flip'), ('format', 'flip')] for h in hs.split()]:
         d.fill(times=2); x.term()
         for f in glob.glob(x.data + '/*.damaged-*'): shutil.rmtree(f)
         if not glob.glob(f'{x.data}/{pattern}'): r.start([x]); x.term()

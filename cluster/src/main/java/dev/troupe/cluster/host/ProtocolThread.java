@@ -32,7 +32,7 @@ import java.util.function.LongSupplier;
  * wake it. What comes meanwhile shares one wake-up.
  */
 final class ProtocolThread {
-  private static final int HELPERS = 12;
+  private static final int HELPERS = 16;
   private static final long LONGEST_DELAY_NANOS = Long.MAX_VALUE / 2;
 
   private record Step(long due, long order, Runnable task) {}

@@ -2,6 +2,7 @@ package dev.troupe.log.blocks;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.log.store.Amender.Amended;
+import dev.troupe.log.store.Entries;
 import dev.troupe.log.store.JobPriority;
 import dev.troupe.log.store.StorePipeline;
 import dev.troupe.log.wire.Cutoff;
@@ -83,14 +84,14 @@ public final class RetentionSweeper {
     store
         .rows()
         .submitToAll(
-            JobPriority.REPAIR,
-            entries ->
-                new Result(
-                    entries.expiries().expireSome(now),
-                    isFullAt.test(entries.usedBytes()),
-                    entries.blocks().amender().takeAmended()),
-            this::onExpired,
-            this::lookLater);
+            JobPriority.REPAIR, entries -> sweep(entries, now), this::onExpired, this::lookLater);
+  }
+
+  private Result sweep(Entries entries, Cutoff now) {
+    boolean mayExpireMore = entries.expiries().expireSome(now);
+    boolean isFull = isFullAt.test(entries.usedBytes());
+    boolean hasMore = entries.tidySome(now.millis(), isFull) || mayExpireMore;
+    return new Result(hasMore, isFull, entries.blocks().amender().takeAmended());
   }
 
   private void onExpired(List<Result> results) {

@@ -76,7 +76,7 @@ public final class Amender {
 
   /** The keys stay for as long as retries may come, and then expire. */
   private void clearSome(LogSlot slot, long cut) {
-    List<Block> next = blocks.consecutive(slot, slot.cleared, cut, Blocks.EFFORT_BYTES / 4);
+    List<Block> next = blocks.consecutive(slot, slot.cleared, cut, Blocks.EFFORT_BYTES / 4, false);
     long through = next.isEmpty() ? cut : Math.min(cut, next.getLast().last());
     blocks.rewrite(
         slot,
@@ -92,7 +92,7 @@ public final class Amender {
     if (after >= upkeep.quietAfter()) {
       after = Math.max(after, upkeep.quietThrough());
     }
-    List<Block> next = blocks.consecutive(slot, after, upkeep.amended(), Blocks.RUN_BYTES);
+    List<Block> next = blocks.consecutive(slot, after, upkeep.amended(), Blocks.RUN_BYTES, true);
     for (Block block : next) {
       var found = Amendment.allIn(block).higherEntry(after);
       if (found != null && found.getKey() <= upkeep.amended()) {

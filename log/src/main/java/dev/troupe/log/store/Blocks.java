@@ -1,7 +1,6 @@
 package dev.troupe.log.store;
 
 import dev.troupe.log.wire.Block;
-import dev.troupe.log.wire.Buffers;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.Epoch;
@@ -17,6 +16,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +72,12 @@ public final class Blocks {
   private final Entries entries;
   private final Draft draft;
   private final Amender amender;
+  private final Runs runs;
+  private final Remains remains;
 
-  Blocks(Entries entries, Draft draft) {
+  Blocks(Entries entries, Draft draft, Runs runs, Remains remains) {
+    this.runs = runs;
+    this.remains = remains;
     this.entries = entries;
     this.draft = draft;
     amender = new Amender(entries, this);
@@ -128,7 +133,7 @@ public final class Blocks {
         slot.run.position() > 0
             && (slot.runLast != block.after() || slot.run.position() >= RUN_BYTES);
     if (endsRun) {
-      slot.writeRun(draft);
+      slot.writeRun(runs);
     }
     if (block.hasRecords()) {
       slot.addToRun(block);
@@ -144,7 +149,7 @@ public final class Blocks {
   public void onFetched(int shard, Fetch asked, List<Block> found, long goneThrough) {
     LogSlot slot = entries.slot(shard, asked.name());
     if (isOf(slot, asked.epoch())) {
-      slot.writeRun(draft);
+      slot.writeRun(runs);
       Amender.doubtAbove(slot, asked.after());
       slot.whole = Math.max(slot.whole, Math.min(goneThrough, asked.through()));
       found.stream().filter(it -> it.last() > slot.whole).forEach(it -> file(slot, it));
@@ -162,7 +167,7 @@ public final class Blocks {
         all.add(
             new Fetch(name, chain.epoch(), newest.end(), newest.after(), newest.last(), 1, false));
       }
-      List<Block> filed = consecutive(slot, slot.floor, Long.MAX_VALUE, 1);
+      List<Block> filed = consecutive(slot, slot.floor, Long.MAX_VALUE, 1, false);
       Block first = filed.isEmpty() ? newest : filed.getFirst();
       if (slot.whole > 0 && first.previous() != Block.NOBODY) {
         long through = Math.min(first.after(), slot.whole);
@@ -242,7 +247,7 @@ public final class Blocks {
       if (draft.bytesTouched() >= enough) {
         return new Lack(slot.whole, null, 0);
       }
-      List<Block> next = consecutive(slot, slot.whole, Long.MAX_VALUE, RUN_BYTES);
+      List<Block> next = consecutive(slot, slot.whole, Long.MAX_VALUE, RUN_BYTES, false);
       Block first = next.isEmpty() ? chain.newest() : next.getFirst();
       if (!follows(slot, first)) {
         Mark end = first.start();
@@ -274,7 +279,8 @@ public final class Blocks {
     long after = Math.max(fetch.after(), slot.floor);
     long through = Math.min(fetch.through(), chain.epoch().sharedThrough(fetch.epoch()));
     List<Block> found =
-        consecutive(slot, after, through, Math.min(fetch.enoughBytes(), EFFORT_BYTES));
+        consecutive(
+            slot, after, through, Math.min(fetch.enoughBytes(), EFFORT_BYTES), !fetch.keysOnly());
     long gone = wholeThrough(slot, chain);
     Block unfiled = chain.newest();
     if (found.isEmpty()
@@ -306,7 +312,7 @@ public final class Blocks {
       return List.of();
     }
     long through = Math.min(gap.through(), chain.epoch().sharedThrough(gap.epoch()));
-    List<Block> found = consecutive(slot, gap.after(), through, 1);
+    List<Block> found = consecutive(slot, gap.after(), through, 1, true);
     if (found.isEmpty() && gap.after() < through) {
       slot.scan(
           draft,
@@ -332,7 +338,7 @@ public final class Blocks {
       return true;
     }
     long floor = slot.floor;
-    boolean isDone = deleteWhile(slot, block -> block.last() <= through);
+    boolean isDone = deleteWhile(slot, Removal.DROPPED, block -> block.last() <= through);
     slot.whole = slot.floor = floor;
     entries.write(slot);
     return isDone;
@@ -345,7 +351,7 @@ public final class Blocks {
     }
     slot.notDueBefore = 0;
     if (cutoff.covers(slot.name, chain, slot.oldestMillis, slot.oldestBytes)) {
-      deleteWhile(slot, block -> mayGo(slot, chain, block, cutoff));
+      deleteWhile(slot, Removal.EXPIRED, block -> mayGo(slot, chain, block, cutoff));
       stepsBack.computeIfPresent(slot.name, (_, step) -> step.after() > slot.floor ? step : null);
       slot.whole = Math.max(slot.whole, slot.floor);
       entries.write(slot);
@@ -356,6 +362,7 @@ public final class Blocks {
         && cutoff.covers(slot.name, chain, newest)) {
       if (mayGo(slot, chain, newest, cutoff)) {
         setNewest(slot, chain, newest.withRecords(Bytes.EMPTY));
+        remains.onRecordsLeft(Removal.EXPIRED);
       }
       entries.write(slot);
     }
@@ -405,66 +412,72 @@ public final class Blocks {
    * Raises the floor over the oldest blocks that are not wanted, and deletes such strays and the
    * runs below it. Returns whether it has got to the end of those.
    */
-  private boolean deleteWhile(LogSlot slot, Predicate<Block> isUnwanted) {
-    slot.writeRun(draft);
+  private boolean deleteWhile(LogSlot slot, Removal why, Predicate<Block> isUnwanted) {
     slot.oldestMillis = slot.oldestBytes = LogSlot.NEVER;
-    List<byte[]> keys = new ArrayList<>();
+    Map<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     long enough = draft.bytesTouched() + EFFORT_BYTES;
-    slot.scan(
-        draft,
-        LogLayout.runKey(slot.shard, slot.name, slot.floor + 1),
-        LogLayout.runKey(slot.shard, slot.name, Long.MAX_VALUE),
+    scanRuns(
+        slot,
+        slot.floor,
         (key, row) -> {
-          boolean isTired = draft.bytesTouched() >= enough && !keys.isEmpty();
-          for (var in = ByteBuffer.wrap(row); in.hasRemaining(); ) {
-            Block block = LogLayout.block(in);
-            if (block.last() > slot.floor && (isTired || !isUnwanted.test(block))) {
-              slot.onKept(block);
-              return false;
-            }
-            slot.floor = Math.max(slot.floor, block.last());
-          }
-          draft.count(-row.length);
-          return keys.add(key);
+          boolean isTired = draft.bytesTouched() >= enough && !rows.isEmpty();
+          return raiseFloor(slot, runs.blocksOf(row, false), isTired ? _ -> false : isUnwanted)
+              && rows.put(key, row) == null;
         });
-    boolean isDone = draft.bytesTouched() < enough || keys.isEmpty();
-    keys.forEach(draft::delete);
+    boolean isDone = draft.bytesTouched() < enough || rows.isEmpty();
+    rows.forEach((key, row) -> runs.delete(key, row, why));
+    if (slot.oldestMillis == LogSlot.NEVER) {
+      List<Block> waiting = slot.takeRun();
+      var _ = raiseFloor(slot, waiting, isUnwanted);
+      waiting.stream().filter(it -> it.last() > slot.floor).forEach(slot::addToRun);
+    }
     deleteStrays(slot, stray -> stray.last() <= slot.whole || isUnwanted.test(stray));
+    remains.onRecordsLeft(why);
     return isDone;
   }
 
-  /** Gives each filed block that has a record in the range the records of its image. */
+  /** Returns whether it has got above all of the run. */
+  private static boolean raiseFloor(LogSlot slot, List<Block> run, Predicate<Block> isUnwanted) {
+    for (Block block : run) {
+      if (block.last() > slot.floor && !isUnwanted.test(block)) {
+        slot.onKept(block);
+        return false;
+      }
+      slot.floor = Math.max(slot.floor, block.last());
+    }
+    return true;
+  }
+
+  /**
+   * Gives each filed block that has a record in the range the records of its image. What those
+   * replace leaves the files. The slot must be written afterwards.
+   */
   void rewrite(LogSlot slot, long after, long through, UnaryOperator<Block> change) {
-    slot.writeRun(draft);
     UnaryOperator<Block> within =
         block -> block.last() > after && block.after() < through ? change.apply(block) : block;
-    List<Runnable> writes = new ArrayList<>();
+    Map<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+    scanRuns(
+        slot,
+        after,
+        (key, row) ->
+            runs.blocksOf(row, false).getFirst().after() < through && rows.put(key, row) == null);
+    rows.forEach((key, row) -> runs.rewrite(key, row, within));
+    slot.run = Runs.plain(slot.takeRun().stream().map(within).toList());
+    remains.onRecordsLeft(Removal.ERASED);
+  }
+
+  /** Visits the rows of the runs that end above an offset. */
+  private void scanRuns(LogSlot slot, long after, BiPredicate<byte[], byte[]> visitor) {
     slot.scan(
         draft,
         LogLayout.runKey(slot.shard, slot.name, after + 1),
         LogLayout.runKey(slot.shard, slot.name, Long.MAX_VALUE),
-        (key, row) -> {
-          byte[] next = rewritten(row, within);
-          if (!Arrays.equals(next, row)) {
-            writes.add(() -> draft.put(key, next));
-            draft.count(next.length - row.length);
-          }
-          return LogLayout.block(ByteBuffer.wrap(row)).after() < through;
-        });
-    writes.forEach(Runnable::run);
-  }
-
-  private static byte[] rewritten(byte[] run, UnaryOperator<Block> change) {
-    var out = ByteBuffer.allocate(run.length);
-    for (var in = ByteBuffer.wrap(run); in.hasRemaining(); ) {
-      Block block = change.apply(LogLayout.block(in));
-      out = LogLayout.put(Buffers.withRoom(out, block.weight()), block);
-    }
-    return LogLayout.written(out);
+        visitor);
   }
 
   void deleteNeedlessStrays(LogSlot slot) {
     deleteStrays(slot, stray -> stray.last() <= slot.whole);
+    remains.onRecordsLeft(Removal.ERASED);
   }
 
   private void deleteStrays(LogSlot slot, Predicate<Block> isUnwanted) {
@@ -485,23 +498,19 @@ public final class Blocks {
 
   /** The log has gone back to this offset, so what is filed above it is of another history. */
   private void forgetAbove(LogSlot slot, long offset) {
-    slot.writeRun(draft);
-    List<byte[]> keys = new ArrayList<>();
-    slot.scan(
-        draft,
-        LogLayout.runKey(slot.shard, slot.name, offset + 1),
-        LogLayout.runKey(slot.shard, slot.name, Long.MAX_VALUE),
+    slot.writeRun(runs);
+    Map<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+    scanRuns(slot, offset, (key, row) -> rows.put(key, row) == null);
+    rows.forEach(
         (key, row) -> {
-          for (var in = ByteBuffer.wrap(row); in.hasRemaining(); ) {
-            Block block = LogLayout.block(in);
-            if (block.last() > slot.floor && block.last() <= offset) {
-              slot.addToRun(block);
-            }
+          if (offset > slot.floor && runs.blocksOf(row, false).getFirst().last() <= offset) {
+            runs.blocksOf(row, true).stream()
+                .filter(block -> block.last() > slot.floor && block.last() <= offset)
+                .forEach(slot::addToRun);
           }
-          draft.count(-row.length);
-          return keys.add(key);
+          runs.delete(key, row, Removal.DROPPED);
         });
-    keys.forEach(draft::delete);
+    remains.onRecordsLeft(Removal.DROPPED);
     deleteStrays(slot, stray -> stray.last() > offset);
     Amender.doubtAbove(slot, offset);
     slot.floor = Math.min(slot.floor, offset);
@@ -509,8 +518,12 @@ public final class Blocks {
     slot.top = Math.min(slot.top, offset);
   }
 
-  /** The first filed block with records in the range, and those that follow it without a gap. */
-  List<Block> consecutive(LogSlot slot, long after, long through, int enoughBytes) {
+  /**
+   * The first filed block with records in the range, and those that follow it without a gap. See
+   * {@link Runs#blocksOf}.
+   */
+  List<Block> consecutive(
+      LogSlot slot, long after, long through, int enoughBytes, boolean withPayloads) {
     List<Block> found = new ArrayList<>();
     if (after >= Math.min(through, slot.top)) {
       return found;
@@ -520,9 +533,9 @@ public final class Blocks {
           long bytes;
           boolean goesOn = true;
 
-          boolean take(ByteBuffer run) {
-            while (goesOn && run.hasRemaining()) {
-              Block block = LogLayout.block(run);
+          boolean take(List<Block> run) {
+            for (int i = 0; goesOn && i < run.size(); i++) {
+              Block block = run.get(i);
               goesOn =
                   block.after() < through
                       && (found.isEmpty() || found.getLast().last() == block.after());
@@ -536,13 +549,11 @@ public final class Blocks {
           }
         };
     if (!slot.hasRunFrom(after)) {
-      slot.scan(
-          draft,
-          LogLayout.runKey(slot.shard, slot.name, after + 1),
-          LogLayout.runKey(slot.shard, slot.name, Long.MAX_VALUE),
-          (_, row) -> reader.take(ByteBuffer.wrap(row)));
+      scanRuns(slot, after, (_, row) -> reader.take(runs.blocksOf(row, withPayloads)));
     }
-    reader.take(slot.run.duplicate().flip());
+    if (reader.goesOn) {
+      reader.take(Runs.plainBlocksIn(slot.run.duplicate().flip()));
+    }
     return found;
   }
 

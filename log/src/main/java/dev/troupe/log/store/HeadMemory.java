@@ -23,6 +23,7 @@ final class HeadMemory {
   /** A shard with so much is due, since one name's changes are sealed in one go. */
   private static final long SHARD_BYTES = 16 << 20;
 
+  private static final long MOST_BYTES_TO_GATHER = 1 << 20;
   private static final int MOST_TABLE_BYTES = 256 << 20;
 
   private final long seed;
@@ -145,6 +146,11 @@ final class HeadMemory {
             || shard.ageBytes() > mostAge
             || shard.heldBytes() > SHARD_BYTES
             || isFull());
+  }
+
+  /** A stripe syncs its payloads once it has so many, unless something waits for them. */
+  long bytesToGather() {
+    return Math.min(changeBytes / 256, MOST_BYTES_TO_GATHER);
   }
 
   /** It changes whenever it is worth looking for shards that are due. */

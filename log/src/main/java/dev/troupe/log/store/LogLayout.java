@@ -13,6 +13,7 @@ import dev.troupe.log.wire.Upkeep;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.StorageException;
+import dev.troupe.state.disk.Table;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -23,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * 'a' time shard name          the name's latest delay or period began then
- * 'b' shard name last          a run: consecutive blocks that are known to be in the log
+ * 'b' shard name last          one of the {@link Runs}: consecutive blocks known to be in the log
  * 'e' time shard name          some of the name's blocks have expired by then
  * 'f' shard                    its {@link Floor}
- * 'h' shard name               a format byte, a {@link LogSlot}'s figures, and its entry
+ * 'h' shard name               a format byte, a {@link LogSlot}'s figures, its entry, its last run
  * 'j' shard                    its rows have all changes below this number of the journal
  * 'm' shard                    the view of the group's step since which this store has merged
  * 'p' number                   a format byte and one of the {@link FormerPages}
@@ -34,7 +35,10 @@ import org.jspecify.annotations.Nullable;
  * 's' shard name last author   a stray: a block that may or may not be in the log
  * 't' stripe                   its rows have no change from this number of the journal on
  * 'u' stripe                   added up, what all runs take, and the records in the heads' rows
+ * 'v' number                   a {@link Volume}
  * 'w'                          a format byte, the journal's identity, and where it begins
+ * 'x' stripe                   the purge that its {@link Remains} need
+ * 'z' stripe volume offset     so many bytes are to be wiped there
  * </pre>
  */
 final class LogLayout {
@@ -43,6 +47,10 @@ final class LogLayout {
   /** The same, for a head whose records are counted in the row 'u'. */
   static final byte COUNTED = 3;
 
+  static final byte RUNS = Table.PILED_UP;
+  static final byte HEADS = 'h';
+  static final byte STRAYS = 's';
+  static final byte VOLUMES = 'v';
   static final byte PAGES = 'p';
   static final byte SEALED = 'j';
   static final byte USAGE = 'u';
@@ -67,15 +75,15 @@ final class LogLayout {
 
   static byte[] headKey(int shard, Bytes name) {
     var key = ByteBuffer.allocate(HEAD_PREFIX_BYTES + name.length());
-    return key.put((byte) 'h').putShort((short) shard).put(name.asBuffer()).array();
+    return key.put(HEADS).putShort((short) shard).put(name.asBuffer()).array();
   }
 
   static byte[] runKey(int shard, Bytes name, long last) {
-    return prefix('b', shard, name, Long.BYTES).putLong(last).array();
+    return prefix(RUNS, shard, name, Long.BYTES).putLong(last).array();
   }
 
   static byte[] strayKey(int shard, Bytes name, Mark end) {
-    ByteBuffer key = prefix('s', shard, name, 2 * Long.BYTES);
+    ByteBuffer key = prefix(STRAYS, shard, name, 2 * Long.BYTES);
     return key.putLong(end.offset()).putLong(end.author()).array();
   }
 
@@ -114,6 +122,19 @@ final class LogLayout {
 
   static byte[] reachedKey(int stripe) {
     return numberedKey(REACHED, stripe);
+  }
+
+  static byte[] purgeKey(int stripe) {
+    return numberedKey((byte) 'x', stripe);
+  }
+
+  static byte[] volumeKey(int number) {
+    return ByteBuffer.allocate(1 + Integer.BYTES).put(VOLUMES).putInt(number).array();
+  }
+
+  static byte[] wipeKey(int stripe, int volume, int offset) {
+    var key = ByteBuffer.allocate(1 + Short.BYTES + 2 * Integer.BYTES).put((byte) 'z');
+    return key.putShort((short) stripe).putInt(volume).putInt(offset).array();
   }
 
   private static byte[] numberedKey(byte kind, int number) {
@@ -155,9 +176,9 @@ final class LogLayout {
     return ByteBuffer.allocate(1 + Long.BYTES).put(PAGES).putLong(number).array();
   }
 
-  private static ByteBuffer prefix(char kind, int shard, Bytes name, int more) {
+  private static ByteBuffer prefix(byte kind, int shard, Bytes name, int more) {
     var key = ByteBuffer.allocate(1 + Short.BYTES + sizeOf(name) + more);
-    return put(key.put((byte) kind).putShort((short) shard), name);
+    return put(key.put(kind).putShort((short) shard), name);
   }
 
   /** What follows the format byte. */

@@ -10,10 +10,13 @@ import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** One name on one disk: its entry, which of its blocks are here, and those not yet in a row. */
+/**
+ * One name on one disk: its entry, which of its blocks are here, and those not yet in a run's row.
+ */
 final class LogSlot {
   static final long NEVER = Long.MAX_VALUE;
 
@@ -22,6 +25,11 @@ final class LogSlot {
 
   /** Blocks are deleted once they are over their limit by this part of it, so many at a time. */
   private static final int SLACK = 16;
+
+  /**
+   * A smaller last run waits in the head's row, or a quiet log would need a read for each block.
+   */
+  private static final int LEAST_RUN_BYTES = 1 << 10;
 
   final int shard;
   final Bytes name;
@@ -67,6 +75,9 @@ final class LogSlot {
   /** Whether it had a run or a stray when it was made. */
   private final boolean hadBlocks;
 
+  /** No run in a row ends above this offset. */
+  private long storedTop;
+
   /** As it is in the index. */
   private long expiry = NEVER;
 
@@ -85,6 +96,7 @@ final class LogSlot {
       entry = new SeatEntry(name, Ballot.NONE, Head.NONE);
     }
     hadBlocks = oldestMillis != NEVER;
+    storedTop = top;
   }
 
   /** Visits some of its runs or strays. Most slots of a spare, or of a new home, have none. */
@@ -108,6 +120,8 @@ final class LogSlot {
     if (in.hasRemaining()) {
       amended = in.getLong();
       cleared = in.getLong();
+      run = in.slice().position(in.remaining());
+      runLast = top;
     }
     return stored;
   }
@@ -116,7 +130,7 @@ final class LogSlot {
     out.putLong(writtenBelow).putLong(floor).putLong(whole).putLong(top);
     LogLayout.put(out.putLong(oldestMillis).putLong(oldestBytes).putLong(expiry), entry);
     if (out.hasRemaining()) {
-      out.putLong(amended).putLong(cleared);
+      out.putLong(amended).putLong(cleared).put(run.duplicate().flip());
     }
   }
 
@@ -138,17 +152,30 @@ final class LogSlot {
   }
 
   /** Only together with {@link #write}, or a replay would file the blocks twice. */
-  void writeRun(Draft draft) {
+  void writeRun(Runs runs) {
     if (run.position() > 0) {
-      draft.put(LogLayout.runKey(shard, name, runLast), LogLayout.written(run));
-      draft.count(run.position());
-      run.clear();
+      byte[] key = LogLayout.runKey(shard, name, runLast);
+      if (runLast <= storedTop) {
+        runs.deleteIfPresent(key);
+      }
+      runs.add(key, run);
+      storedTop = Math.max(storedTop, runLast);
+      run = ByteBuffer.wrap(NOTHING);
     }
   }
 
+  /** The blocks of the run, which is empty from now on. */
+  List<Block> takeRun() {
+    List<Block> blocks = Runs.plainBlocksIn(run.flip());
+    run = ByteBuffer.wrap(NOTHING);
+    return blocks;
+  }
+
   /** Brings all its rows up to date, those of the indexes too. */
-  void write(Draft draft, Cutoff by) {
-    writeRun(draft);
+  void write(Draft draft, Runs runs, Cutoff by) {
+    if (run.position() >= LEAST_RUN_BYTES || runLast != top) {
+      writeRun(runs);
+    }
     draft.count(bytesInHead() - counted);
     counted = bytesInHead();
     long indexed = expiry;
@@ -157,10 +184,10 @@ final class LogSlot {
       row = null;
       draft.delete(LogLayout.headKey(shard, name));
     } else {
-      int ofAmender = amended == 0 && cleared == 0 ? 0 : 2 * Long.BYTES;
+      boolean hasMore = amended != 0 || cleared != 0 || run.position() > 0;
+      int more = hasMore ? 2 * Long.BYTES + run.position() : 0;
       var out =
-          ByteBuffer.allocate(HEADER_BYTES + LogLayout.sizeOf(entry) + ofAmender)
-              .put(LogLayout.COUNTED);
+          ByteBuffer.allocate(HEADER_BYTES + LogLayout.sizeOf(entry) + more).put(LogLayout.COUNTED);
       put(out);
       row = out.array();
       draft.put(LogLayout.headKey(shard, name), row);
@@ -178,7 +205,8 @@ final class LogSlot {
   }
 
   private int bytesInHead() {
-    return entry.head().chain() instanceof Chain chain ? chain.newest().records().length() : 0;
+    return run.position()
+        + (entry.head().chain() instanceof Chain chain ? chain.newest().records().length() : 0);
   }
 
   private long expiry(Cutoff by) {

@@ -4,13 +4,14 @@ import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.disk.Table;
+import dev.troupe.state.disk.Volumes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 
 /**
  * One opening of the logs on a disk, with a part for each kind of thread: {@link Heads} for the one
@@ -25,7 +26,7 @@ public final class OpenStore {
   private final Journal journal;
   private final HeadMemory memory;
   private final Heads heads;
-  private final List<Entries> stripes;
+  private final List<Entries> stripes = new ArrayList<>();
 
   /**
    * Reads the journal. It writes only if the changes that are not sealed do not fit its memory.
@@ -39,10 +40,16 @@ public final class OpenStore {
     heads = new Heads(table, journal, memory);
     var usedBytes =
         new AtomicLong(numbersUnder(LogLayout.USAGE).values().stream().reduce(0L, Long::sum));
-    stripes =
-        IntStream.range(0, stripeCount)
-            .mapToObj(it -> new Entries(this, it, memory, new Draft(table, it, usedBytes)))
-            .toList();
+    Volumes files = storage.volumes();
+    List<Volume> volumes = Volume.recoverAll(table, files);
+    var numbers = new AtomicInteger(volumes.isEmpty() ? 0 : volumes.getLast().number);
+    for (int stripe = 0; stripe < stripeCount; stripe++) {
+      var draft = new Draft(table, stripe, usedBytes);
+      List<Volume> own =
+          volumes.stream().filter(it -> it.stripe % stripeCount == stripes.size()).toList();
+      var payloads = new Payloads(files, draft, stripe, own, numbers::incrementAndGet);
+      stripes.add(new Entries(this, stripe, memory, draft, payloads));
+    }
     replay();
   }
 
@@ -92,6 +99,10 @@ public final class OpenStore {
 
   public int stripeOf(int shard) {
     return shard % stripes.size();
+  }
+
+  Table table() {
+    return table;
   }
 
   Journal journal() {

@@ -16,7 +16,7 @@ final class RowCopies {
 
   private static final int PAGE_BYTES = 16 << 10;
   private static final int GRAIN_BYTES = 32;
-  private static final int MOST_GRAINS = 32;
+  private static final int MOST_GRAINS = 64;
   private static final int GRAINS_A_PAGE = PAGE_BYTES / GRAIN_BYTES;
 
   /** What all shards may yet take for pages. */

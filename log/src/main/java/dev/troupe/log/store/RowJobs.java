@@ -6,6 +6,7 @@ import dev.troupe.log.store.StripeQueues.Ran;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -31,13 +32,24 @@ public final class RowJobs {
     void afterEarlierCommits(Runnable task);
   }
 
+  /** What has become of a stripe's changes. */
+  private sealed interface Outcome {
+    record Written(Entries.Written written) implements Outcome {}
+
+    /** They are in its draft. That can be written once a sync has run, if there is one. */
+    record Held(BitSet changedShards, @Nullable Runnable sync) implements Outcome {}
+  }
+
+  private enum Stage {
+    FREE,
+    /** It only reads, while another thread syncs its payloads. */
+    SYNCING,
+    /** Its next batch writes the draft first. */
+    SYNCED
+  }
+
   private record Batch(
-      Ran ran,
-      boolean maySealMore,
-      Entries.Written written,
-      long beganAt,
-      long sealedFrom,
-      long endedAt) {}
+      Ran ran, boolean maySealMore, Outcome outcome, long beganAt, long sealedFrom, long endedAt) {}
 
   private final Host<?> host;
   private final Gate gate;
@@ -188,6 +200,10 @@ public final class RowJobs {
     private boolean isDue;
     private Host.@Nullable Scheduled timer;
     private boolean maySeal;
+    private Stage stage = Stage.FREE;
+
+    /** The jobs whose results rest on a draft that is not written yet. */
+    private final List<StripeQueues.Done> held = new ArrayList<>();
 
     Stripe(int number) {
       this.number = number;
@@ -230,14 +246,18 @@ public final class RowJobs {
       }
       long now = host.nanoTime();
       boolean doCommitsCome = now - lastCommitAt < QUIET_AFTER_NANOS;
-      var offer = queues.nextOffer(doCommitsCome);
+      List<List<Queued>> offer = queues.nextOffer(doCommitsCome);
+      if (stage != Stage.FREE) {
+        readOrWrite(offer, readySince);
+        return;
+      }
       long sealingPause = doCommitsCome ? pace.pauseNanos(now, open.memory().pressure()) : 0;
       boolean seals = maySeal && sealingPause <= 0;
       if (seals || !offer.isEmpty()) {
         maySeal &= !seals;
         isRunning = true;
         threads.run(
-            store -> run(store.stripe(number), offer, seals, readySince),
+            store -> run(store.stripe(number), offer, seals, Stage.FREE, readySince),
             batch -> {
               if (seals) {
                 long ended = host.nanoTime();
@@ -255,15 +275,34 @@ public final class RowJobs {
       }
     }
 
-    private Batch run(Entries entries, List<List<Queued>> offer, boolean seals, long readySince) {
+    private void readOrWrite(List<List<Queued>> offer, long readySince) {
+      Stage at = stage;
+      List<List<Queued>> reads =
+          offer.stream().filter(it -> it.getFirst().priority() == JobPriority.READ).toList();
+      if (at == Stage.SYNCED || !reads.isEmpty()) {
+        isRunning = true;
+        threads.run(store -> run(store.stripe(number), reads, false, at, readySince), this::onRun);
+      }
+    }
+
+    private Batch run(
+        Entries entries, List<List<Queued>> offer, boolean seals, Stage at, long readySince) {
       long began = host.nanoTime();
       long sliceNanos = queues.sliceNanos(readySince);
       entries.advance();
+      entries.setSealsWhenRead(at == Stage.FREE);
       Ran ran = queues.run(offer, entries, sliceNanos);
       long sealedFrom = host.nanoTime();
       boolean maySealMore = seals && sealFor(entries, sliceNanos);
-      Entries.Written written = entries.writeChanges();
-      return new Batch(ran, maySealMore, written, began, sealedFrom, host.nanoTime());
+      return new Batch(ran, maySealMore, write(entries, at), began, sealedFrom, host.nanoTime());
+    }
+
+    private static Outcome write(Entries entries, Stage at) {
+      if (at == Stage.SYNCED || (at == Stage.FREE && !entries.needsSync())) {
+        return new Outcome.Written(entries.writeChanges());
+      }
+      Runnable sync = at == Stage.FREE && entries.isWriteDue() ? entries.appendPayloads() : null;
+      return new Outcome.Held(entries.changedShards(), sync);
     }
 
     /** A clock that does not move gives it one step. */
@@ -282,9 +321,30 @@ public final class RowJobs {
       isRunning = false;
       maySeal |= batch.maySealMore();
       queues.onRun(batch.ran());
-      syncs.onWritten(batch.written());
+      List<StripeQueues.Done> ready = new ArrayList<>();
+      switch (batch.outcome()) {
+        case Outcome.Written(Entries.Written written) -> {
+          stage = Stage.FREE;
+          syncs.onWritten(written);
+          ready.addAll(held);
+          ready.addAll(batch.ran().jobs());
+          held.clear();
+        }
+        case Outcome.Held(BitSet changed, Runnable sync) -> {
+          for (StripeQueues.Done done : batch.ran().jobs()) {
+            boolean waits =
+                done.shard() == StripeQueues.ANY_SHARD
+                    ? sync != null || stage != Stage.FREE
+                    : changed.get(done.shard());
+            (waits ? held : ready).add(done);
+          }
+          if (sync != null) {
+            beginSync(sync);
+          }
+        }
+      }
       runNext(batch.endedAt());
-      for (StripeQueues.Done done : batch.ran().jobs()) {
+      for (StripeQueues.Done done : ready) {
         if (done.priority() == JobPriority.MERGE) {
           gate.onServed();
         }
@@ -292,7 +352,24 @@ public final class RowJobs {
       }
     }
 
+    private void beginSync(Runnable sync) {
+      stage = Stage.SYNCING;
+      threads.run(
+          _ -> {
+            sync.run();
+            return true;
+          },
+          _ -> {
+            stage = Stage.SYNCED;
+            runNext(host.nanoTime());
+          });
+    }
+
     void failAll() {
+      List<StripeQueues.Done> failed = List.copyOf(held);
+      held.clear();
+      stage = Stage.FREE;
+      failed.forEach(done -> done.result().failed().run());
       isRunning = false;
       maySeal = false;
       queues.failAll();

@@ -88,6 +88,10 @@ final class Sealer {
     return shard.oldestNumber() < entries.synced() && memory.isDue(shard);
   }
 
+  boolean hasFinished() {
+    return !finished.isEmpty();
+  }
+
   List<Pass> takeFinished() {
     List<Pass> taken = finished;
     finished = new ArrayList<>();

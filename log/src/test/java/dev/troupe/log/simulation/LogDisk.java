@@ -14,6 +14,7 @@ import dev.troupe.state.disk.MemoryStorage;
 import dev.troupe.state.disk.Segments;
 import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.disk.Table;
+import dev.troupe.state.disk.Volumes;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -76,6 +77,25 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
         super.write(segment, offset, sectors);
         onRow.run();
         onWritten.accept(bytes);
+      }
+    };
+  }
+
+  @Override
+  public Volumes volumes() {
+    return new SpiedVolumes(super.volumes()) {
+      @Override
+      public void append(int volume, int offset, ByteBuffer bytes) {
+        int length = bytes.remaining();
+        super.append(volume, offset, bytes);
+        onRow.run();
+        onWritten.accept(length);
+      }
+
+      @Override
+      public byte[] read(int volume, Range range) {
+        onRow.run();
+        return super.read(volume, range);
       }
     };
   }

@@ -16,6 +16,7 @@ import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 
 /** Logs of one holder, whose every commit follows from its name and its number. */
@@ -39,9 +40,11 @@ final class Histories {
   }
 
   private static Block block(Bytes name, long number) {
-    int length = (int) (number * 37 % 200);
+    int length = (int) (number * 137 % 700);
     var record = ByteBuffer.allocate(Block.RECORD_HEADER_BYTES + length);
-    Block.putRecord(record, name.hashCode() * number, new byte[length], 0, length);
+    var payload = new byte[length];
+    new SplittableRandom(name.hashCode() + number).nextBytes(payload);
+    Block.putRecord(record, name.hashCode() * number, payload, 0, length);
     long previous = number == 1 ? Block.NOBODY : 1;
     return new Block(number - 1, previous, 1, 1, 0, 0, Bytes.copyOf(record.array()));
   }

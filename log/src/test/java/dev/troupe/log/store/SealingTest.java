@@ -15,7 +15,6 @@ import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.MemoryStorage;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -159,19 +158,24 @@ class SealingTest {
     store.heads().commit();
     store.sealAll();
     List<Object> rows = new ArrayList<>();
+    List<Block> blocks = new ArrayList<>();
     disk.scan(
         new byte[0],
         new byte[] {-1},
         (key, row) -> {
           if (key[0] == 'b') {
-            for (var in = ByteBuffer.wrap(row); in.hasRemaining(); ) {
-              rows.add(LogLayout.block(in));
-            }
-          } else if ("aehrs".indexOf(key[0]) >= 0) {
+            blocks.addAll(store.stripe(0).runs().blocksOf(row, true));
+          } else if (key[0] == 'h') {
+            var slot = new LogSlot(0, NAME, row);
+            blocks.addAll(slot.takeRun());
+            rows.add(slot.entry);
+            rows.add(HexFormat.of().formatHex(row, 0, 1 + 7 * Long.BYTES));
+          } else if ("aers".indexOf(key[0]) >= 0) {
             rows.add(List.of(HexFormat.of().formatHex(key), Bytes.copyOf(row)));
           }
           return true;
         });
+    rows.addAll(blocks);
     return rows;
   }
 }

@@ -4,6 +4,7 @@ import static dev.troupe.log.store.Histories.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troupe.log.simulation.SpiedVolumes;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Floor;
@@ -11,9 +12,11 @@ import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.MemoryStorage;
 import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.disk.Table;
+import dev.troupe.state.disk.Volumes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -35,6 +38,7 @@ class StoreCrashTest {
   private long[] given = new long[NAMES + SHARDS];
 
   private long[] committed = given.clone();
+  private final Map<String, Integer> uses = new TreeMap<>();
   private Disk disk = new Disk();
   private OpenStore store = open(disk);
   private final List<Sealer.Pass> unsynced = new ArrayList<>();
@@ -54,6 +58,7 @@ class StoreCrashTest {
       }
       check(open(left));
     }
+    assertThat(uses).hasSize(3).allSatisfy((_, times) -> assertThat(times).isGreaterThan(5));
   }
 
   @Test
@@ -74,7 +79,7 @@ class StoreCrashTest {
     int shard = id % SHARDS;
     Entries entries = store.stripe(store.stripeOf(shard));
     entries.advance();
-    switch (random.nextInt(16)) {
+    switch (random.nextInt(17)) {
       case 0, 1, 2 -> {
         store.heads().commit();
         committed = given.clone();
@@ -93,6 +98,7 @@ class StoreCrashTest {
       }
       case 9 -> store.heads().tidy(0);
       case 10 -> store.heads().setFloor(shard, floorOf(++given[NAMES + shard]));
+      case 11 -> entries.tidySome(0, random.nextBoolean());
       default -> change(id);
     }
     unsynced.addAll(entries.writeChanges().passes());
@@ -148,6 +154,37 @@ class StoreCrashTest {
       left.copyFrom(this);
       written.subList(0, random.nextInt(written.size() + 1)).forEach(left::commit);
       return left;
+    }
+
+    /** The power also fails between the writes of a step. */
+    @Override
+    public Volumes volumes() {
+      return new SpiedVolumes(super.volumes()) {
+        @Override
+        public void sync(int volume) {
+          checkIfInUse("sync");
+          super.sync(volume);
+        }
+
+        @Override
+        public void wipe(int volume, List<Range> ranges) {
+          super.wipe(volume, ranges);
+          checkIfInUse("wipe");
+        }
+
+        @Override
+        public void delete(int volume) {
+          super.delete(volume);
+          checkIfInUse("delete");
+        }
+      };
+    }
+
+    private void checkIfInUse(String use) {
+      if (equals(disk)) {
+        uses.merge(use, 1, Integer::sum);
+        StoreCrashTest.this.check(StoreCrashTest.this.open(afterAPowerCut()));
+      }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.troupe.state.disk;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,17 +11,27 @@ import java.util.Properties;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
 
 /**
- * How a RocksDB is laid out for a stream of large values. They lie in blob files, which compactions
- * do not copy. Those that live for seconds have a column family of their own, since a blob file
- * takes its room until the last of its values is gone.
+ * How a RocksDB is laid out for a stream of writes. Rows that are written once and pile up lie in
+ * the default family, where compactions merge only files of like size. Those that are replaced
+ * again and again have a family of their own, so that neither kind is copied for the other's sake.
+ *
+ * <p>Up to the folder format 10 both lay in the default family, with large values in blob files,
+ * which compactions empty little by little. A third family had rows that lived for seconds.
  */
 final class BulkFamilies {
   private static final long MIB = 1 << 20;
@@ -30,11 +41,16 @@ final class BulkFamilies {
   private static final Duration USUAL_TTL = Duration.ofDays(30);
 
   /** How many flushes a compaction waits for. */
-  private static final int LASTING_FLUSHES = 8;
+  private static final int FLUSHES = 6;
 
-  private static final int BRIEF_FLUSHES = 2;
+  private static final byte[] CHANGING = "changing".getBytes(StandardCharsets.US_ASCII);
 
-  /** Each blob file would stay open once it is read, and a full disk has tens of thousands. */
+  /** In the changing family, until the default one is purged of the rows that have moved. */
+  private static final byte[] HAS_MOVED = {};
+
+  private static final int BYTES_TO_MOVE_AT_ONCE = 4 << 20;
+
+  /** Each file would stay open once it is read. */
   private static final int MOST_OPEN_FILES = 1024;
 
   private final byte shortLived;
@@ -64,29 +80,67 @@ final class BulkFamilies {
   RocksDB open(Options options, String directory) throws RocksDBException {
     options
         .setCreateMissingColumnFamilies(true)
-        // So that the milestones vouch for both.
+        // So that the milestones vouch for all.
         .setAtomicFlush(true)
         .setBytesPerSync(MIB)
         .setMaxOpenFiles(MOST_OPEN_FILES)
         .setWriteBufferSize(32 * MIB)
         .setMaxWriteBufferNumber(3)
-        .setLevel0FileNumCompactionTrigger(LASTING_FLUSHES)
-        .setEnableBlobFiles(true)
-        .setMinBlobSize(512);
+        .setLevel0FileNumCompactionTrigger(FLUSHES)
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        // The flushes then go straight to the last level, up to a million names or so.
+        .setMaxBytesForLevelBase(1024 * MIB);
     try (var whole = new DBOptions(options);
-        var brief = new ColumnFamilyOptions(options);
+        var leveled = new ColumnFamilyOptions(options);
+        var tiers = new CompactionOptionsUniversal().setSizeRatio(30).setMinMergeWidth(3);
         var lasting = new ColumnFamilyOptions(options)) {
-      brief.setLevel0FileNumCompactionTrigger(BRIEF_FLUSHES);
       lasting
+          .setCompactionStyle(CompactionStyle.UNIVERSAL)
+          .setCompactionOptionsUniversal(tiers)
+          .setMemtablePrefixBloomSizeRatio(0)
           .setEnableBlobGarbageCollection(true)
           .setBlobGarbageCollectionAgeCutoff(0.05)
           .setBlobGarbageCollectionForceThreshold(0.75);
       var families =
           List.of(
               new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, lasting),
-              new ColumnFamilyDescriptor(new byte[] {shortLived}, brief));
+              new ColumnFamilyDescriptor(new byte[] {shortLived}, leveled),
+              new ColumnFamilyDescriptor(CHANGING, leveled));
       handles.clear();
       return RocksDB.open(whole, directory, families, handles);
+    }
+  }
+
+  /** Takes the changing rows of an earlier format to their family. A crash may interrupt it. */
+  void moveChangingRows(RocksDB database) throws RocksDBException {
+    ColumnFamilyHandle changing = handles.getLast();
+    try (RocksIterator rows = database.newIterator(handles.getFirst());
+        var batch = new WriteBatch();
+        var options = new WriteOptions()) {
+      boolean hasMoved = false;
+      rows.seekToFirst();
+      while (rows.isValid() && rows.key()[0] != Milestones.PREFIX) {
+        byte[] key = rows.key();
+        if (key[0] == Table.PILED_UP) {
+          rows.seek(new byte[] {Table.PILED_UP + 1});
+          continue;
+        }
+        if (!hasMoved) {
+          batch.put(changing, HAS_MOVED, HAS_MOVED);
+          hasMoved = true;
+        }
+        batch.put(changing, key, rows.value());
+        batch.delete(handles.getFirst(), key);
+        if (batch.getDataSize() >= BYTES_TO_MOVE_AT_ONCE) {
+          database.write(options, batch);
+          batch.clear();
+        }
+        rows.next();
+      }
+      rows.status();
+      if (hasMoved) {
+        database.write(options.setSync(true), batch);
+      }
     }
   }
 
@@ -103,8 +157,26 @@ final class BulkFamilies {
     }
   }
 
+  /** See {@link Table#purge}. A blob file stays until all of its values have left it. */
+  void purge(RocksDB database, boolean withPiledUp, CompactRangeOptions how)
+      throws RocksDBException {
+    try (var flush = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+      database.flush(flush, handles);
+    }
+    for (ColumnFamilyHandle family : handles.subList(1, handles.size())) {
+      database.compactRange(family, null, null, how);
+    }
+    if (withPiledUp || database.get(handles.getLast(), HAS_MOVED) != null) {
+      var all = MutableColumnFamilyOptions.builder().setBlobGarbageCollectionAgeCutoff(1);
+      database.setOptions(handles.getFirst(), all.build());
+      database.compactRange(handles.getFirst(), null, null, how);
+      database.delete(handles.getLast(), HAS_MOVED);
+    }
+  }
+
   ColumnFamilyHandle of(byte[] key) {
-    return handles.get(key.length > 0 && key[0] == shortLived ? 1 : 0);
+    int first = key.length == 0 ? Integer.MAX_VALUE : key[0];
+    return handles.get(first == Table.PILED_UP ? 0 : first == shortLived ? 1 : 2);
   }
 
   /**
@@ -117,9 +189,8 @@ final class BulkFamilies {
       isReclaiming = isShort;
       var pace = MutableColumnFamilyOptions.builder().setTtl(isShort ? 1 : USUAL_TTL.toSeconds());
       for (ColumnFamilyHandle family : handles) {
-        int usual = family == handles.getFirst() ? LASTING_FLUSHES : BRIEF_FLUSHES;
         database.setOptions(
-            family, pace.setLevel0FileNumCompactionTrigger(isShort ? 1 : usual).build());
+            family, pace.setLevel0FileNumCompactionTrigger(isShort ? 1 : FLUSHES).build());
       }
       try (var options = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
         database.flush(options, handles);

@@ -27,6 +27,7 @@ public class MemoryStorage implements Storage, Table {
       new TreeMap<>(Arrays::compareUnsigned);
   private Condition condition = Condition.SOUND;
   private final MemorySegments segments = new MemorySegments();
+  private final MemoryVolumes volumes = new MemoryVolumes();
   private @Nullable MemoryStorage stale;
   private SetAside lastSetAside = SetAside.NEVER;
   private long version;
@@ -34,7 +35,7 @@ public class MemoryStorage implements Storage, Table {
   /** From now on the disk behaves so. Damage stays until it is set aside. */
   public void become(Condition next) {
     condition = condition == Condition.DAMAGED ? condition : next;
-    segments.condition = condition;
+    volumes.condition = segments.condition = condition;
   }
 
   /** How it behaves now. */
@@ -44,13 +45,14 @@ public class MemoryStorage implements Storage, Table {
 
   /** A number that changes whenever what is synced does. */
   public long version() {
-    return version + segments.version();
+    return version + segments.version() + volumes.version();
   }
 
   /** The power fails. */
   public void dropUnsynced() {
     unsynced.clear();
     segments.cut(() -> false);
+    volumes.dropUnsynced();
   }
 
   /** The power fails for the segments. Each sector that is not synced is kept if this says so. */
@@ -62,14 +64,16 @@ public class MemoryStorage implements Storage, Table {
   public void copyFrom(MemoryStorage other) {
     synced.putAll(other.synced);
     segments.copyFrom(other.segments);
+    volumes.copyFrom(other.volumes);
     stale = other.stale;
     lastSetAside = other.lastSetAside;
     version++;
   }
 
-  /** The size of all keys and values, and of what the segments hold. */
+  /** The size of all keys and values, and of what the segments and volumes hold. */
   public long bytes() {
     return segments.bytes()
+        + volumes.bytes()
         + synced.entrySet().stream().mapToLong(e -> e.getKey().length + e.getValue().length).sum();
   }
 
@@ -89,6 +93,11 @@ public class MemoryStorage implements Storage, Table {
     return segments;
   }
 
+  @Override
+  public Volumes volumes() {
+    return volumes;
+  }
+
   /** So little that rows soon have to leave it. */
   @Override
   public long memoryBytes() {
@@ -100,8 +109,9 @@ public class MemoryStorage implements Storage, Table {
     version++;
     synced.clear();
     segments.discard();
+    volumes.discard();
     unsynced.clear();
-    segments.condition = condition = Condition.SOUND;
+    volumes.condition = segments.condition = condition = Condition.SOUND;
     lastSetAside = SetAside.AS_DAMAGED;
   }
 

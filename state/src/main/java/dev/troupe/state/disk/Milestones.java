@@ -16,7 +16,7 @@ import org.rocksdb.WriteBatch;
  * is long enough to fill a table. The last thousand are kept, under keys that start with 0xFF.
  */
 final class Milestones {
-  private static final byte PREFIX = (byte) 0xFF;
+  static final byte PREFIX = (byte) 0xFF;
   private static final int KEPT = 1024;
   private static final int BYTES_BETWEEN = 256 << 10;
 

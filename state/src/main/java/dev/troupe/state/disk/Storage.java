@@ -20,6 +20,9 @@ public interface Storage {
   /** The segments beside the table that is open. They are closed with it. */
   Segments segments();
 
+  /** The same for its volumes. */
+  Volumes volumes();
+
   /** Whether it may be opened yet. It does not block. */
   default boolean mayOpen() {
     return true;

@@ -1,11 +1,16 @@
 package dev.troupe.state.disk;
 
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A map sorted by unsigned bytes. The methods block, and throw {@link StorageException}. */
 public interface Table {
+  /** The first byte of the keys of rows that pile up: they are many, and seldom replaced. */
+  byte PILED_UP = 'b';
+
   /** The value under {@code key}, if any. */
   byte @Nullable [] get(byte[] key);
 
@@ -30,4 +35,14 @@ public interface Table {
 
   /** Returns once all earlier writes are synced. Another thread may use the table meanwhile. */
   default void sync() {}
+
+  /**
+   * Has all that was replaced or deleted leave the table's files. It does not block, and may take
+   * minutes to begin.
+   *
+   * @param withPiledUp if not, it may pass over those rows, which is far less work
+   */
+  default Future<?> purge(boolean withPiledUp) {
+    return CompletableFuture.completedFuture(true);
+  }
 }

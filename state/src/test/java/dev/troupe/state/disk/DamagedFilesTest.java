@@ -1,5 +1,6 @@
 package dev.troupe.state.disk;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +14,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
@@ -23,6 +26,12 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
 
 /** A damaged store opens with all that was synced, or else says that it is damaged. */
 @Cores(2)
@@ -77,15 +86,12 @@ class DamagedFilesTest {
   /** D605. It was taken for a disk that fails too. */
   @ParameterizedTest
   @CsvSource({"*.blob, true", "*.blob, false", "*.sst, true", "*.sst, false"})
-  void soIsAFileOfValuesThatWasDeletedOrCut(String pattern, boolean isDeleted) throws IOException {
+  void soIsAFileOfValuesThatWasDeletedOrCut(String pattern, boolean isDeleted) throws Exception {
     Path directory = folder.resolve("logs");
-    var storage = RocksStorage.forBulk(directory, (byte) 's');
     var entries = new TreeMap<byte[], byte @Nullable []>(Arrays::compareUnsigned);
-    entries.put("lasting".getBytes(UTF_8), new byte[10_000]);
+    entries.put("block".getBytes(UTF_8), new byte[10_000]);
     entries.put("short".getBytes(UTF_8), new byte[10_000]);
-    storage.open().commit(entries);
-    var _ = storage.open(); // This moves them from the log to files of their own.
-    storage.close();
+    writeAsOfFormat10(directory, entries);
 
     try (var files = Files.newDirectoryStream(directory, pattern)) {
       List<Path> all = new ArrayList<>();
@@ -103,6 +109,77 @@ class DamagedFilesTest {
                 StorageException.class,
                 it -> assertThat(it.isDamaged()).as(it.getMessage()).isTrue());
         harmed.close();
+      }
+    }
+  }
+
+  @Test
+  void aPurgeLeavesADeletedValueInNoFile() throws Exception {
+    var random = new SplittableRandom(1);
+    for (boolean isOfAnEarlierFormat : List.of(true, false)) {
+      Path directory = folder.resolve("logs " + isOfAnEarlierFormat);
+      var secret = new byte[2_000];
+      random.nextBytes(secret);
+      var storage = RocksStorage.forBulk(directory, (byte) 's');
+      var entries = new TreeMap<byte[], byte @Nullable []>(Arrays::compareUnsigned);
+      entries.put("b".getBytes(UTF_8), new byte[2_000]);
+      entries.put("h".getBytes(UTF_8), new byte[1_000]);
+      entries.put("m".getBytes(UTF_8), secret);
+      if (isOfAnEarlierFormat) {
+        writeAsOfFormat10(directory, entries);
+      } else {
+        storage.open().commit(entries);
+      }
+      Table table = storage.open();
+      entries.clear();
+      entries.put("m".getBytes(UTF_8), null);
+      table.commit(entries);
+      assertThat(filesWith(secret, directory)).isNotEmpty();
+
+      table.purge(false).get();
+
+      assertThat(table.get("b".getBytes(UTF_8))).hasSize(2_000);
+      assertThat(table.get("h".getBytes(UTF_8))).hasSize(1_000);
+      var _ = table.purge(false); // One that waits holds up no close.
+      storage.close();
+      assertThat(filesWith(secret, directory)).isEmpty();
+    }
+  }
+
+  private static List<Path> filesWith(byte[] bytes, Path directory) throws IOException {
+    List<Path> found = new ArrayList<>();
+    try (var files = Files.newDirectoryStream(directory)) {
+      for (Path file : files) {
+        if (Files.readString(file, ISO_8859_1).contains(new String(bytes, 500, 50, ISO_8859_1))) {
+          found.add(file);
+        }
+      }
+    }
+    return found;
+  }
+
+  /** With two families, and the values in blob files. */
+  private static void writeAsOfFormat10(Path directory, Map<byte[], byte @Nullable []> entries)
+      throws Exception {
+    RocksLibrary.load();
+    try (var options =
+            new DBOptions().setCreateIfMissing(true).setCreateMissingColumnFamilies(true);
+        var family = new ColumnFamilyOptions().setEnableBlobFiles(true);
+        var flush = new FlushOptions()) {
+      var families =
+          List.of(
+              new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, family),
+              new ColumnFamilyDescriptor(new byte[] {'s'}, family));
+      List<ColumnFamilyHandle> handles = new ArrayList<>();
+      try (var database = RocksDB.open(options, directory.toString(), families, handles)) {
+        for (var entry : entries.entrySet()) {
+          database.put(
+              handles.get(entry.getKey()[0] == 's' ? 1 : 0), entry.getKey(), entry.getValue());
+        }
+        database.flush(flush, handles);
+        try (var mark = new Watermark(directory)) {
+          mark.set(database.getLatestSequenceNumber());
+        }
       }
     }
   }

@@ -1,0 +1,25 @@
+package dev.troupe.log.store;
+
+import java.time.Duration;
+
+/** Why records leave a store, which says how long their {@link Remains} may stay in its files. */
+enum Removal {
+  /** Somebody waits for them to be gone. */
+  ERASED(Duration.ZERO),
+
+  /** Other seats keep them, and this one would not hear if they were erased. */
+  DROPPED(Duration.ofMinutes(5)),
+
+  /** Most volumes are empty by then, and need no work. */
+  EXPIRED(Duration.ofHours(23));
+
+  private final long stayMillis;
+
+  Removal(Duration stay) {
+    stayMillis = stay.toMillis();
+  }
+
+  long dueMillis(long nowMillis) {
+    return stayMillis == 0 ? 0 : nowMillis + stayMillis;
+  }
+}

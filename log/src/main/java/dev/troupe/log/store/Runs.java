@@ -1,0 +1,124 @@
+package dev.troupe.log.store;
+
+import dev.troupe.log.wire.Block;
+import dev.troupe.log.wire.Buffers;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The runs of one stripe. A run's row has a tag, the {@link Extent} of its payloads, its packed
+ * size as plain blocks, and its {@link RunOutline}. So the table, which writes each byte many
+ * times, gets only a twentieth of them, and a log's keys are read without its payloads. Up to the
+ * folder format 10 a row had the plain blocks, which begin with an offset and so never with the
+ * tag.
+ */
+final class Runs {
+  private static final byte TAG = (byte) 0x80;
+  private static final int MOST_HEADER_BYTES = 1 + Extent.MOST_BYTES + Packing.MOST_BYTES;
+
+  private final Draft draft;
+  private final Payloads payloads;
+  private final Remains remains;
+  private ByteBuffer outline = ByteBuffer.allocate(0);
+  private ByteBuffer row = ByteBuffer.allocate(0);
+
+  Runs(Draft draft, Payloads payloads, Remains remains) {
+    this.draft = draft;
+    this.payloads = payloads;
+    this.remains = remains;
+  }
+
+  /** Stores the plain blocks in a buffer, up to its position. The key must have no row. */
+  void add(byte[] key, ByteBuffer run) {
+    outline = Buffers.withRoom(outline.clear(), RunOutline.mostBytes(run.position()));
+    ByteBuffer out = payloads.begin(key, run.position());
+    int from = out.position();
+    RunOutline.split(run, outline, out);
+    put(key, payloads.end(key, from), run.position(), outline.flip());
+    draft.count(run.position());
+  }
+
+  private void put(byte[] key, Extent extent, int plainBytes, ByteBuffer itsOutline) {
+    row = Buffers.withRoom(row.clear(), MOST_HEADER_BYTES + itsOutline.remaining());
+    extent.put(row.put(TAG));
+    Packing.put(row, plainBytes);
+    draft.put(key, LogLayout.written(row.put(itsOutline)));
+  }
+
+  /** Unless it reads {@code withPayloads}, those may be zeros. */
+  List<Block> blocksOf(byte[] stored, boolean withPayloads) {
+    var in = ByteBuffer.wrap(stored);
+    if (!(extentIn(in) instanceof Extent extent)) {
+      return plainBlocksIn(in);
+    }
+    var _ = Packing.get(in);
+    if (!withPayloads) {
+      draft.onTouched(extent.length() / 16);
+    }
+    return RunOutline.join(in, withPayloads ? payloads.read(extent) : null);
+  }
+
+  static ByteBuffer plain(List<Block> blocks) {
+    var out = ByteBuffer.allocate(blocks.stream().mapToInt(Block::weight).sum());
+    blocks.forEach(block -> LogLayout.put(out, block));
+    return out;
+  }
+
+  static List<Block> plainBlocksIn(ByteBuffer in) {
+    List<Block> blocks = new ArrayList<>();
+    while (in.hasRemaining()) {
+      blocks.add(LogLayout.block(in));
+    }
+    return blocks;
+  }
+
+  void delete(byte[] key, byte[] stored, Removal why) {
+    draft.delete(key);
+    var in = ByteBuffer.wrap(stored);
+    if (extentIn(in) instanceof Extent extent) {
+      draft.count(-Packing.get(in));
+      remains.onExtentLeft(key, extent, why);
+    } else {
+      draft.count(-stored.length);
+      remains.onPlainRunLeft(why);
+    }
+  }
+
+  void rewrite(byte[] key, byte[] stored, UnaryOperator<Block> change) {
+    List<Block> old = blocksOf(stored, true);
+    List<Block> next = old.stream().map(change).toList();
+    if (!next.equals(old)) {
+      delete(key, stored, Removal.ERASED);
+      add(key, plain(next));
+    }
+  }
+
+  void deleteIfPresent(byte[] key) {
+    if (draft.get(key) instanceof byte[] stored) {
+      delete(key, stored, Removal.DROPPED);
+    }
+  }
+
+  /** If the key's run still has its payloads at that place, they move to the newest volume. */
+  void moveIfAt(byte[] key, int volume, int offset) {
+    ByteBuffer in = draft.get(key) instanceof byte[] stored ? ByteBuffer.wrap(stored) : null;
+    if (in != null
+        && extentIn(in) instanceof Extent old
+        && old.volume() == volume
+        && old.offset() == offset) {
+      ByteBuffer bytes = payloads.read(old);
+      ByteBuffer out = payloads.begin(key, old.length());
+      int from = out.position();
+      out.put(bytes);
+      put(key, payloads.end(key, from), Packing.getInt(in), in);
+      payloads.release(key, old, 0);
+    }
+  }
+
+  private static @Nullable Extent extentIn(ByteBuffer stored) {
+    return stored.get(0) == TAG ? Extent.read(stored.position(1)) : null;
+  }
+}

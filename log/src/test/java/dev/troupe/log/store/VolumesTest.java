@@ -1,0 +1,266 @@
+package dev.troupe.log.store;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troupe.log.wire.Block;
+import dev.troupe.log.wire.Cutoff;
+import dev.troupe.log.wire.KeptLimits;
+import dev.troupe.process.Bytes;
+import dev.troupe.state.disk.RocksStorage;
+import dev.troupe.state.disk.StorageException;
+import dev.troupe.state.disk.Table;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What becomes of a run's payloads, on real files. */
+@Timeout(60)
+class VolumesTest {
+  private static final Bytes BRIEF = Histories.name("brief");
+  private static final Bytes LASTING = Histories.name("lasting");
+  private static final long NOW = 1L << 40;
+
+  private Path logs;
+  private RocksStorage storage;
+  private OpenStore store;
+
+  @BeforeEach
+  void open(@TempDir Path folder) {
+    logs = folder.resolve("logs");
+    storage = RocksStorage.forBulk(logs, OpenStore.SHORT_LIVED);
+    restart();
+  }
+
+  @AfterEach
+  void close() {
+    storage.close();
+  }
+
+  @Test
+  void aPayloadIsInOneVolumeAndNotInTheTable() throws IOException {
+    post(LASTING, 500);
+    restart();
+
+    assertThat(filesWith(LASTING, 250)).containsExactly("volume-1");
+    assertThat(read(LASTING)).isEqualTo(Histories.blocksThrough(LASTING, 500));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"missing", "short", "changed"})
+  void aVolumeThatLacksWhatARowPointsToIsDamage(String harm) throws IOException {
+    post(LASTING, 100);
+    Path volume = logs.resolve("volume-1");
+    byte[] bytes = Files.readAllBytes(volume);
+    bytes[bytes.length / 2] ^= harm.equals("changed") ? (byte) 1 : 0;
+    Files.write(volume, Arrays.copyOf(bytes, bytes.length - (harm.equals("short") ? 1 : 0)));
+    if (harm.equals("missing")) {
+      Files.delete(volume);
+    }
+
+    assertThatThrownBy(
+            () -> {
+              restart();
+              if (harm.equals("changed")) {
+                read(LASTING);
+              }
+            })
+        .isInstanceOfSatisfying(StorageException.class, it -> assertThat(it.isDamaged()).isTrue());
+  }
+
+  @Test
+  void aStartRemovesWhatNoRowHasPointedTo() throws IOException {
+    post(LASTING, 100);
+    Files.write(logs.resolve("volume-1"), payload(BRIEF, 1), StandardOpenOption.APPEND);
+    Files.write(logs.resolve("volume-2"), payload(BRIEF, 1));
+
+    restart();
+
+    assertThat(filesWith(BRIEF, 1)).isEmpty();
+    assertThat(read(LASTING)).hasSize(100);
+  }
+
+  @Test
+  void aVolumeThatHasMostlyExpiredGivesItsRoomBack() throws IOException {
+    post(BRIEF, 5_000);
+    post(LASTING, 500);
+
+    expireTheBriefOne();
+    tidy(NOW);
+
+    assertThat(storage.volumes().sizes().values()).singleElement().matches(it -> it < 200_000);
+    restart();
+    assertThat(read(LASTING)).isEqualTo(Histories.blocksThrough(LASTING, 500));
+    assertThat(filesWith(BRIEF, 250)).isEmpty();
+  }
+
+  @Test
+  void aLittleThatHasExpiredLeavesTheFilesWithinADay() throws IOException {
+    post(BRIEF, 50);
+    post(LASTING, 500);
+    expireTheBriefOne();
+    tidy(NOW);
+    assertThat(filesWith(BRIEF, 3)).containsExactly("volume-1");
+
+    restart();
+    tidy(NOW + Duration.ofDays(1).toMillis());
+
+    assertThat(filesWith(BRIEF, 3)).isEmpty();
+    assertThat(filesWith(BRIEF, 50)).isEmpty();
+    assertThat(read(LASTING)).isEqualTo(Histories.blocksThrough(LASTING, 500));
+  }
+
+  @Test
+  void soonAfterASeatHasDroppedALogItIsInNoFile() throws IOException {
+    post(BRIEF, 50);
+    post(LASTING, 500);
+    entries().blocks().drop(0, BRIEF, 50);
+    entries().writeChanges();
+    store.heads().delete(0, Histories.entry(BRIEF, 50).digest());
+    store.heads().commit();
+    store.sealAll();
+
+    restart();
+    tidy(NOW);
+
+    for (long offset : List.of(3L, 49L, 50L)) {
+      assertThat(filesWith(BRIEF, offset)).isEmpty();
+    }
+    assertThat(read(LASTING)).isEqualTo(Histories.blocksThrough(LASTING, 500));
+  }
+
+  /** The last of these waits in the head's row. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 499})
+  void aRecordThatIsRewrittenLeavesTheFilesAtOnce(int offset) throws IOException {
+    post(LASTING, 499);
+    post(LASTING, 500);
+
+    blank(offset);
+    restart();
+    tidy(0);
+
+    assertThat(filesWith(LASTING, offset)).isEmpty();
+    assertIsWholeButFor(offset);
+  }
+
+  @Test
+  void runsOfTheFormat10AreReadRewrittenAndCounted() throws IOException {
+    post(LASTING, 500);
+    long used = entries().usedBytes();
+    Table table = store.table();
+    var rows = new TreeMap<byte[], byte @Nullable []>(Arrays::compareUnsigned);
+    table.scan(
+        new byte[] {LogLayout.RUNS},
+        new byte[] {LogLayout.RUNS + 1},
+        (key, row) ->
+            rows.put(key, Runs.plain(entries().runs().blocksOf(row, true)).array()) == null);
+    rows.put(LogLayout.volumeKey(1), null);
+    table.commit(rows);
+    restart();
+    assertThat(read(LASTING)).isEqualTo(Histories.blocksThrough(LASTING, 500));
+
+    blank(3);
+    tidy(0);
+
+    assertThat(filesWith(LASTING, 3)).isEmpty();
+    assertIsWholeButFor(3);
+    assertThat(entries().usedBytes()).isEqualTo(used - payload(LASTING, 3).length);
+  }
+
+  private void blank(long offset) {
+    LogSlot slot = entries().slot(0, LASTING);
+    entries().blocks().rewrite(slot, offset - 1, offset, Block::withoutPayloads);
+    entries().write(slot);
+    entries().writeChanges();
+    store.syncRows();
+  }
+
+  private void assertIsWholeButFor(int offset) {
+    var expected = new ArrayList<>(Histories.blocksThrough(LASTING, 500));
+    expected.set(offset - 1, expected.get(offset - 1).withoutPayloads());
+    assertThat(read(LASTING)).isEqualTo(expected);
+  }
+
+  private void restart() {
+    store = new OpenStore(storage, 1, 64 << 20, 0);
+  }
+
+  private Entries entries() {
+    return store.stripe(0);
+  }
+
+  private void post(Bytes name, long last) {
+    for (long next = store.heads().digestOf(0, name).version().number() + 1; next <= last; next++) {
+      store.heads().put(0, Histories.entry(name, next));
+    }
+    store.heads().commit();
+    store.sealAll();
+  }
+
+  private List<Block> read(Bytes name) {
+    return Histories.read(entries(), 0, name);
+  }
+
+  private void expireTheBriefOne() {
+    tidy(NOW);
+    var rule = new Cutoff.Rule(BRIEF, new KeptLimits(1_000, KeptLimits.UNLIMITED), true);
+    while (entries().expiries().expireSome(new Cutoff(NOW, List.of(rule)))) {
+      entries().writeChanges();
+    }
+    entries().writeChanges();
+  }
+
+  /** Until it has nothing to do, and no purge is under way. */
+  private void tidy(long millis) {
+    while (entries().tidySome(millis, false) || entries().remains().isPurging()) {
+      Thread.yield();
+    }
+    entries().writeChanges();
+    store.syncRows();
+  }
+
+  private static byte[] payload(Bytes name, long offset) {
+    ByteBuffer record = Histories.blocksThrough(name, offset).getLast().records().asBuffer();
+    var payload = new byte[record.remaining() - Block.RECORD_HEADER_BYTES];
+    record.get(Block.RECORD_HEADER_BYTES, payload);
+    assertThat(payload).hasSizeGreaterThan(32);
+    return payload;
+  }
+
+  /** The journal has tests of its own for that. */
+  private List<String> filesWith(Bytes name, long offset) throws IOException {
+    String text = new String(payload(name, offset), ISO_8859_1);
+    List<String> found = new ArrayList<>();
+    try (var files = Files.newDirectoryStream(logs, "{volume-*,*.sst,*.log,*.blob}")) {
+      for (Path file : files) {
+        try {
+          if (Files.readString(file, ISO_8859_1).contains(text)) {
+            found.add(requireNonNull(file.getFileName()).toString());
+          }
+        } catch (NoSuchFileException _) {
+          // The database has deleted it meanwhile.
+        }
+      }
+    }
+    return found;
+  }
+}

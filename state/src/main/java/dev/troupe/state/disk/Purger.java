@@ -1,0 +1,104 @@
+package dev.troupe.state.disk;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Does the {@linkplain Table#purge purges} of one open database, on a thread that lives while some
+ * are due. Those that wait together are one compaction. Thread-safe.
+ */
+final class Purger implements AutoCloseable {
+  /** From the beginning of one to that of the next. */
+  private static final long LEAST_PERIOD_NANOS = Duration.ofMinutes(5).toNanos();
+
+  /** They take one part of the time in so many, at the most. */
+  private static final int REST = 20;
+
+  private record Wish(boolean withPiledUp, CompletableFuture<Boolean> done) {}
+
+  private final RocksDB database;
+  private final BulkFamilies families;
+  private final CompactRangeOptions options =
+      new CompactRangeOptions()
+          .setExclusiveManualCompaction(false)
+          .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+
+  private @Nullable Wish next;
+  private boolean isRunning;
+  private boolean isClosed;
+  private long mayBeginAt = System.nanoTime();
+
+  Purger(RocksDB database, BulkFamilies families) {
+    this.database = database;
+    this.families = families;
+  }
+
+  synchronized Future<?> purge(boolean withPiledUp) {
+    next =
+        next == null
+            ? new Wish(withPiledUp, new CompletableFuture<>())
+            : new Wish(withPiledUp || next.withPiledUp, next.done);
+    if (!isRunning) {
+      isRunning = true;
+      Thread.ofPlatform().name("troupe-purge").daemon().start(this::run);
+    }
+    return next.done;
+  }
+
+  private void run() {
+    while (awaitNext() instanceof Wish wish) {
+      long began = System.nanoTime();
+      try {
+        families.purge(database, wish.withPiledUp, options);
+        wish.done.complete(true);
+      } catch (RocksDBException failure) {
+        wish.done.completeExceptionally(failure);
+      }
+      synchronized (this) {
+        mayBeginAt = began + Math.max(LEAST_PERIOD_NANOS, REST * (System.nanoTime() - began));
+      }
+    }
+  }
+
+  private synchronized @Nullable Wish awaitNext() {
+    try {
+      while (next != null && !isClosed && mayBeginAt - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, mayBeginAt - System.nanoTime());
+      }
+    } catch (InterruptedException _) {
+      // Nobody else knows this thread.
+    }
+    Wish taken = isClosed ? null : next;
+    next = null;
+    isRunning = taken != null;
+    notifyAll();
+    return taken;
+  }
+
+  /** Ends the one that is under way, and returns once the database may be closed. */
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    options.setCanceled(true);
+    notifyAll();
+    boolean wasInterrupted = false;
+    while (isRunning) {
+      try {
+        wait();
+      } catch (InterruptedException _) {
+        wasInterrupted = true;
+      }
+    }
+    options.close();
+    if (wasInterrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}
