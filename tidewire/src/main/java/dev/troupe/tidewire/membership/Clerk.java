@@ -56,6 +56,9 @@ final class Clerk implements Behavior<ClerkMessage> {
   /** The most errands and rounds of one user. */
   private static final int MAX_BACKLOG = 4096;
 
+  /** So many of the oldest users are checked for delays. Some may be answered and unfinished. */
+  private static final int LOOKED_AT = 32;
+
   private record Promised(Account account, RecordPromise<Stays> promise, Stays stays) {}
 
   private final Office office;
@@ -279,7 +282,10 @@ final class Clerk implements Behavior<ClerkMessage> {
     self.onComplete(
         committed,
         commit -> onCommit(account, round, commit),
-        _ -> {
+        failure -> {
+          if (WARNINGS.admits(office.nanoTime())) {
+            LOG.warn("A user's record has to be written again: {}", failure.getMessage());
+          }
           account.onNoCommit();
           failed.add(() -> proceed(account));
         });
@@ -368,10 +374,11 @@ final class Clerk implements Behavior<ClerkMessage> {
 
   private void warnOfDelay() {
     accounts.values().stream()
-        .limit(1)
-        .flatMap(oldest -> oldest.obstacle().stream())
+        .limit(LOOKED_AT)
+        .flatMap(account -> account.obstacle().stream())
+        .findFirst()
         .filter(_ -> WARNINGS.admits(office.nanoTime()))
-        .forEach(it -> LOG.warn("A change of membership has waited for 2 s for {}", it));
+        .ifPresent(it -> LOG.warn("A change of membership has waited for 2 s for {}", it));
   }
 
   private boolean mayStop() {
