@@ -5,6 +5,6 @@ package dev.troupe.log;
  * replicas, and on its way to the others.
  *
  * @param hasThreeCopies false if it is on only two disks so far, because one of three replicas is
- *     away or late. With {@code unsafe-single-copy} it is always true
+ *     away or half a second late. With {@code unsafe-single-copy} it is always true
  */
 public record RecordCommit(boolean hasThreeCopies) {}

@@ -158,6 +158,17 @@ class RecordStoreStoriesTest {
     assertThat(simulation.now() - began).isLessThan(ofSeconds(10).toNanos());
   }
 
+  /** W1672. */
+  @Test
+  void itWaitsForAThirdDiskThatIsOnlyAMomentLate() {
+    start(3);
+    IDS.forEach(id -> write(0, id, id));
+
+    cluster.machine(2).hangDisk(ofMillis(300));
+
+    assertThat(IDS.stream().map(id -> write(0, id, "2"))).allMatch(RecordCommit::hasThreeCopies);
+  }
+
   @Test
   void eachRecordIsListedInItsShardUntilItIsDeleted() {
     start(5);

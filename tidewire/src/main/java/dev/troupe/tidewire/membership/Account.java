@@ -125,7 +125,7 @@ final class Account {
     Optional<Round> late =
         rounds.stream().skip(answered).findFirst().filter(it -> now - it.committedAt > OVERDUE);
     if (late.isPresent()) {
-      return late.map(it -> it.unwritten > 0 ? "the write of a list" : "a node's lease");
+      return late.map(it -> it.unwritten > 0 ? "a list or a spare" : "a node's lease");
     }
     return waiting.isEmpty() || now - waiting.getFirst().since <= OVERDUE
         ? Optional.empty()
@@ -191,10 +191,7 @@ final class Account {
           round.rooms.addAll(rooms);
           round.answers.add(() -> reply.send(true));
         }
-        case DropSpares(var _, var reply) -> {
-          round.dropsSpares = true;
-          round.answers.add(() -> reply.send(true));
-        }
+        case DropSpares(var _, var reply) -> round.sweeps.add(reply);
       }
     }
     round.stays = draft.toStays();

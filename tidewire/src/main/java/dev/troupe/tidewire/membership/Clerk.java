@@ -306,8 +306,13 @@ final class Clerk implements Behavior<ClerkMessage> {
     if (!commit.hasThreeCopies() && !round.revisions.isEmpty()) {
       round.unwritten++;
       keepSpares(account.user(), round, onWritten);
-    } else if (commit.hasThreeCopies() && round.dropsSpares) {
-      var _ = office.sparesOf(account.user()).clear();
+    }
+    if (commit.hasThreeCopies() && !round.sweeps.isEmpty()) {
+      self.onComplete(
+          office.sparesOf(account.user()).clear().outcome(),
+          _ -> round.sweeps.forEach(it -> it.send(true)));
+    } else {
+      round.sweeps.forEach(it -> it.send(false));
     }
     round.isSpread = round.revisions.isEmpty();
     if (!round.isSpread) {

@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.membership;
 
+import dev.troupe.process.Pid;
 import dev.troupe.tidewire.stays.Effect;
 import dev.troupe.tidewire.stays.Revision;
 import dev.troupe.tidewire.stays.Stays;
@@ -23,8 +24,8 @@ final class Round {
   /** The record to commit. */
   Stays stays;
 
-  /** Whether the user's {@link Spares} should go, if the commit makes them needless. */
-  boolean dropsSpares;
+  /** They wait for the user's {@link Spares} to go, if the commit makes those needless. */
+  final List<Pid<Boolean>> sweeps = new ArrayList<>(0);
 
   long committedAt;
   boolean isSpread;

@@ -4,7 +4,6 @@ import dev.troupe.node.Node;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.state.Kind;
-import dev.troupe.state.Page;
 import dev.troupe.state.SharedMap;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
@@ -12,9 +11,12 @@ import dev.troupe.tidewire.stays.Revision;
 import dev.troupe.tidewire.stays.Stays;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The third copy of a change whose commit has reached only two disks. Its revision goes to shared
@@ -26,14 +28,15 @@ import java.util.concurrent.CompletableFuture;
 final class Spares implements Behavior<Boolean> {
   private static final String PREFIX = "spare-stays/";
   private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(30);
-  private static final int USERS_AT_ONCE = 64;
-  private static final int USERS_A_PAGE = 1000;
+  private static final int CLERKS_AT_ONCE = 8;
+
+  /** The removals from one key take turns, and a change that needs a spare waits behind them. */
+  private static final int USERS_AT_ONCE = 2;
+
+  private static final int USERS_A_PAGE = 200;
 
   private final Node node;
   private final Memberships memberships;
-
-  /** The clerk whose users' turn it is. */
-  private int clerk;
 
   Spares(Node node, Memberships memberships) {
     this.node = node;
@@ -59,37 +62,32 @@ final class Spares implements Behavior<Boolean> {
 
   @Override
   public void onStart(Context<Boolean> self) {
-    sweepLater(self);
+    self.sendAfter(BETWEEN_SWEEPS, true);
   }
 
   @Override
   public void onMessage(Context<Boolean> self, Boolean due) {
-    if (clerk < Memberships.CLERKS
-        && Reachability.isFirst(node)
-        && Reachability.absentFrom(node).isEmpty()) {
-      var spares = of(node.state(), clerk++);
-      self.onComplete(
-          spares.keys(USERS_A_PAGE).thenCompose(first -> drop(spares, first)),
-          _ -> self.pid().send(true),
-          _ -> self.pid().send(true));
-    } else {
-      sweepLater(self);
+    List<Integer> clerks = IntStream.range(0, Memberships.CLERKS).boxed().toList();
+    self.onComplete(
+        Fanout.forEach(
+            clerks,
+            CLERKS_AT_ONCE,
+            clerk -> drop(of(node.state(), clerk), null).exceptionally(_ -> null)),
+        _ -> self.sendAfter(BETWEEN_SWEEPS, true));
+  }
+
+  private CompletableFuture<Void> drop(SharedMap<String, ?, ?> spares, @Nullable String after) {
+    if (!Reachability.isFirst(node) || !Reachability.absentFrom(node).isEmpty()) {
+      return CompletableFuture.completedFuture(null);
     }
-  }
-
-  private CompletableFuture<Void> drop(SharedMap<String, ?, ?> spares, Page<String> users) {
-    return Fanout.forEach(users.items(), USERS_AT_ONCE, memberships::dropSpares)
+    return (after == null ? spares.keys(USERS_A_PAGE) : spares.keys(after, USERS_A_PAGE))
         .thenCompose(
-            _ ->
-                users.more() && !users.items().isEmpty()
-                    ? spares
-                        .keys(users.items().getLast(), USERS_A_PAGE)
-                        .thenCompose(next -> drop(spares, next))
-                    : CompletableFuture.completedFuture(null));
-  }
-
-  private void sweepLater(Context<Boolean> self) {
-    clerk = 0;
-    self.sendAfter(BETWEEN_SWEEPS, true);
+            users ->
+                Fanout.forEach(users.items(), USERS_AT_ONCE, memberships::dropSpares)
+                    .thenCompose(
+                        _ ->
+                            users.more() && !users.items().isEmpty()
+                                ? drop(spares, users.items().getLast())
+                                : CompletableFuture.completedFuture(null)));
   }
 }

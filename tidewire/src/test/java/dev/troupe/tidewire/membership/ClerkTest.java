@@ -12,6 +12,7 @@ import dev.troupe.tidewire.stays.Verdict.Stale;
 import dev.troupe.tidewire.stays.Version;
 import dev.troupe.topics.Position;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -263,6 +264,22 @@ class ClerkTest {
       world.run(A_MOMENT);
     }
     assertThat(ada.spares).isEmpty();
+  }
+
+  /** W1672. They share a key, so a change that needs a spare would wait behind all of them. */
+  @Test
+  void aSweepIsAnsweredOnlyWhenItsSparesHaveGone() {
+    world.forEachWrite = A_WHILE;
+    var answered = new ArrayList<Boolean>();
+
+    for (int sweep = 0; sweep < 10; sweep++) { // The third disk may be late.
+      world.deliver(new ClerkMessage.DropSpares("user " + sweep, World.pid(answered::add)));
+    }
+
+    world.run(A_WHILE.minus(A_MOMENT));
+    assertThat(answered).hasSizeLessThan(10);
+    world.run(A_WHILE);
+    assertThat(answered).hasSize(10);
   }
 
   @Test
