@@ -29,6 +29,7 @@ from series import short
 
 GATE = runpy.run_path(str(watch.ROOT / "bin/gate"))
 WINDOW_SECONDS = 2
+LOOPS = r"Worker\.(?!sleep|wake).*|ProtocolThread\.(loop|run)|Carriers\..*"
 
 
 class NodeWatcher(watch.Watcher):
@@ -171,7 +172,7 @@ def frames(folder, start, end, threads="", below=None, room=1850):
         thread, *path = tidy(stack)
         thread = re.sub(r"troupe-|[][]", "", thread).replace("ForkJoinPool-worker", "workers")
         names = [re.sub(r".*[/$](?=\w+\.)", "", frame.replace("lambda$", "")) for frame in path]
-        ours = [name for name, frame in zip(names, path) if frame.startswith("dev/troupe")]
+        ours = [name for name, frame in zip(names, path) if frame.startswith("dev/troupe") and not re.fullmatch(LOOPS, name)]
         if below:
             ours = list(itertools.dropwhile(lambda name: not re.search(below, name), ours))
         if re.search(threads, thread) and (ours or not below):
