@@ -4,6 +4,7 @@
     look.py run FOLDER ROW|WORKLOAD [FIELD=JSON...] [OPTION...]   the options are those of `bin/tidewire bench`
     look.py summary FOLDER                   figures, the audit's reasons, the seconds, cores by thread, warnings
     look.py frames FOLDER FROM TO [THREADS [FRAME]]   where those threads' samples lie, or those below a frame
+    look.py innermost FOLDER FROM TO [THREADS [FRAME]]   the same, by the innermost frames
     look.py log FOLDER [PATTERN]             the nodes' lines, each kind once
 
 It runs the tree of the working directory. series.py reads the folder's `results` too. If ASYNC_PROFILER names
@@ -135,8 +136,9 @@ def cores(recorded, spec):
             for name in [name for name in machine.series if name.startswith("run.")]:
                 used[name[len("run."):][:9].replace("ForkJoinP", "workers")] += (machine.mean(name, *span) or 0) / len(machines)
         pauses = [millis for it in machines for at, millis in it.pauses if span[0] <= at < span[1]] or [0]
+        queued = sum(it.mean(name, *span) or 0 for it in machines for name in list(it.series) if name.startswith("runq.")) / len(machines)
         print(f"{span[0]}-{span[1]} s: {used.total():.2f} cores:", *(f"{name} {share:.2f}".replace(" 0.", " .") for name, share in used.most_common(11) if share >= 0.02),
-              f"| stopped {sum(pauses) / len(machines) / (span[1] - span[0]):.0f} ms/s, max {max(pauses):.0f}; steal {machines[0].mean('cpu.steal', *span) or 0:.1f}")
+              f"| waiting for a core {queued:.1f}; stopped {sum(pauses) / len(machines) / (span[1] - span[0]):.0f} ms/s, max {max(pauses):.0f}; steal {machines[0].mean('cpu.steal', *span) or 0:.1f}")
 
 
 def log(folder, pattern="WARN|ERROR", most=30, width=330):
@@ -162,8 +164,8 @@ def summary(folder):
     log(folder, most=4, width=110)
 
 
-def frames(folder, start, end, threads="", below=None, room=1850):
-    """A tree of the project's methods, in cores. It shows the largest branches that fit, and skips a frame that adds nothing."""
+def profile(folder, start, end, threads, below):
+    """The cores of each stack of the project's methods, and of each innermost frame."""
     machine = Run(folder / "results").machines[0]
     files = [file for file in Path(f"{machine.folder}/machine0.profile").glob("*.txt")
              if start <= datetime.datetime.strptime(file.stem, "%Y%m%d-%H%M%S").timestamp() + WINDOW_SECONDS / 2 - machine.origin < end]
@@ -179,11 +181,26 @@ def frames(folder, start, end, threads="", below=None, room=1850):
             share = int(count) / 100 / WINDOW_SECONDS / len(files)
             stacks[tuple(ours) if below else (thread, *ours)] += share
             leaves[names[-1] if names else thread] += share
-    own = "self: " + ", ".join(f"{name[:32]} {share * 100:.0f}" for name, share in leaves.most_common(8))
+    return stacks, leaves
+
+
+def innermost(folder, start, end, threads="", below=None):
+    stacks, leaves = profile(folder, start, end, threads, below)
+    ours = collections.Counter()
+    for stack, share in stacks.items():
+        ours[stack[-1]] += share
+    print(f"Node 0, {start}-{end} s, in hundredths of a core: {stacks.total() * 100:.0f}")
+    for title, shares in ("self", leaves), ("with what it calls outside the project", ours):
+        print(title + ":", ", ".join(f"{name[:30]} {share * 100:.1f}" for name, share in shares.most_common(34)))
+
+
+def frames(folder, start, end, threads="", below=None, room=1900):
+    """A tree of the largest branches that fit. It skips a frame that adds nothing."""
+    stacks, _ = profile(folder, start, end, threads, below)
     least = stacks.total() / 200
-    while len(text := branches(stacks, least)) > room - len(own):
+    while len(text := branches(stacks, least)) > room:
         least *= 1.1
-    print(f"Node 0, {start}-{end} s, in hundredths of a core: {stacks.total() * 100:.0f}\n{text}\n{own}")
+    print(f"Node 0, {start}-{end} s, in hundredths of a core: {stacks.total() * 100:.0f}\n{text}")
 
 
 def branches(stacks, least, is_top=True):
@@ -213,6 +230,8 @@ if __name__ == "__main__":
             summary(Path(place))
         case ["frames", place, first, last, *rest]:
             frames(Path(place), int(first), int(last), *rest)
+        case ["innermost", place, first, last, *rest]:
+            innermost(Path(place), int(first), int(last), *rest)
         case ["log", place, *rest]:
             log(Path(place), *rest)
         case _:
