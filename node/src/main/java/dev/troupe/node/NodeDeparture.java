@@ -55,6 +55,8 @@ final class NodeDeparture implements Health.Rest {
   /** Whether one of the drains is a rest. */
   private volatile boolean isResting;
 
+  private volatile boolean isYielding;
+
   private volatile CompletableFuture<Void> drained = CompletableFuture.completedFuture(null);
 
   /**
@@ -103,7 +105,7 @@ final class NodeDeparture implements Health.Rest {
         .thenComposeAsync(
             words -> {
               CompletableFuture<Void> drain = drain(reversible); // First, since the log may hang.
-              if (ailment == Ailment.LINK) {
+              if (ailment != Ailment.DISK) {
                 names.hurryDrain();
               }
               LOG.warn("This node has {}. It hands its work to the others, and rests", words);
@@ -115,6 +117,7 @@ final class NodeDeparture implements Health.Rest {
 
   /** Nothing waits for the last to have gone, so a worse ailment can end this at once. */
   private CompletableFuture<?> yieldKeptProcesses() {
+    isYielding = true;
     names.yieldKeptProcesses();
     workers.execute(
         () -> LOG.warn("This node has too few cores. It hands its kept processes to the others"));
@@ -127,9 +130,11 @@ final class NodeDeparture implements Health.Rest {
         () -> {
           if (isResting) {
             callOffDrain();
-          } else {
+          }
+          if (isYielding) {
             names.callOffYielding();
           }
+          isYielding = false;
           isResting = false;
           LOG.info("This node's rest has ended");
         },

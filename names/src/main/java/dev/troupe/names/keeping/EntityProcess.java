@@ -73,6 +73,11 @@ public interface EntityProcess extends Occupant {
   /** See {@link dev.troupe.process.spi.HostingEngine#workOf}. */
   int work();
 
+  /** See {@link dev.troupe.process.spi.HostingEngine#handledBy}. */
+  default int handled() {
+    return 0;
+  }
+
   /**
    * See {@link dev.troupe.process.spi.HostingEngine#stopWhenFinished}. {@code whenFinished} runs as
    * a step of the protocol.

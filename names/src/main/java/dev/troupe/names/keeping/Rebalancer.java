@@ -1,5 +1,8 @@
 package dev.troupe.names.keeping;
 
+import java.util.TreeMap;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import dev.troupe.cluster.view.Member;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * next owner gets the processes running, and not at all while the cluster recovers from a loss.
  */
 final class Rebalancer {
+  /** So many may be stopping, unless the drain is behind its schedule. */
   private static final int MOVES_AT_ONCE = 256;
 
   /** The same in a hurry, and how many may then be on their way. */
@@ -218,7 +222,9 @@ final class Rebalancer {
       entityHost
           .activations()
           .filter(activation -> hosted.contains(activation.kind))
-          .forEach(activation -> planned.add(new Move(activation, null)));
+          .collect(groupingBy(Rebalancer::quietness, TreeMap::new, toList()))
+          .values()
+          .forEach(alike -> alike.forEach(activation -> planned.add(new Move(activation, null))));
       window = new DrainWindow(planned.size(), entityHost.rpc.now());
     }
     if (entityHost.activations().noneMatch(activation -> offered.contains(activation.kind))
@@ -228,6 +234,12 @@ final class Rebalancer {
       awaitingDrain.forEach(then -> then.accept(problem));
       awaitingDrain.clear();
     }
+  }
+
+  /** A few processes have most of the work, so a node that cannot keep up sheds those first. */
+  private static int quietness(Activation activation) {
+    EntityProcess worker = activation.worker();
+    return Integer.numberOfLeadingZeros(worker == null ? 0 : worker.handled());
   }
 
   private Optional<String> whyAnyIsStranded() {
@@ -278,7 +290,9 @@ final class Rebalancer {
     }
     return isHurried
         ? Math.min(HURRIED_MOVES_AT_ONCE, HURRIED_WINDOW - arriving)
-        : Math.min(MOVES_AT_ONCE, window.size() - arriving);
+        : Math.min(
+            window.isOnTime(entityHost.rpc.now()) ? MOVES_AT_ONCE : DrainWindow.WIDEST,
+            window.size() - arriving);
   }
 
   private void onLeft(Activation activation, NodeId nextOwner, Slot slot) {

@@ -6,7 +6,10 @@ public enum Ailment {
   LINK("a bad link"),
 
   /** It is behind with its work, and yet its host or its neighbours have much of its cores. */
-  CORES("too few cores");
+  CORES("too few cores"),
+
+  /** The same, and so far behind for so long that it cannot serve its own clients either. */
+  STALLS("too few cores even for its clients");
 
   private final String words;
 

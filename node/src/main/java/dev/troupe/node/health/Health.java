@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * cluster. Places are not stored, so restarts can let more rest for a lease.
  *
  * <p>A node that lacks cores only <i>yields</i>: it hands over its kept processes, so that no other
- * node's requests wait for it, and keeps its clients. That has places of its own, one for every 10
- * members.
+ * node's requests wait for it, and keeps its clients. That has places of its own, one for every 6
+ * members. If it stalls all the same, it rests in that place.
  *
  * <p>No node gives a place for what ails it too. Then the cause is shared, and moves would not
  * help.
@@ -42,7 +42,8 @@ public final class Health implements Protocol<HealthMessage> {
 
     /**
      * Hands its work to the others, or only its kept processes if it lacks cores. The future
-     * completes when that has ended, however it did.
+     * completes when that has ended, however it did. A second call, for {@link Ailment#STALLS},
+     * may come before the {@link #end}.
      */
     CompletableFuture<?> begin(Ailment ailment);
 
@@ -54,7 +55,7 @@ public final class Health implements Protocol<HealthMessage> {
 
   private static final int FEWEST_MEMBERS = 3;
   private static final int MEMBERS_A_PLACE = 20;
-  private static final int MEMBERS_A_PLACE_TO_YIELD = 10;
+  private static final int MEMBERS_A_PLACE_TO_YIELD = 6;
   private static final long LEASE = Duration.ofSeconds(60).toNanos();
 
   /** A disk or a queue is sick only if it is so many times slower than those of a majority. */
@@ -168,7 +169,7 @@ public final class Health implements Protocol<HealthMessage> {
   private void askIfSick(Member member) {
     long now = host.nanoTime();
     if (ailment instanceof Ailment own && mayRest && rest.canBeSpared() && now - asksFrom >= 0) {
-      long delay = own == Ailment.CORES ? symptoms.recentWaitNanos() : symptoms.syncNanos();
+      long delay = isOfCores(own) ? symptoms.recentWaitNanos() : symptoms.syncNanos();
       host.send(member.id(), Lane.URGENT, new Request(own, delay, now));
     }
   }
@@ -182,7 +183,11 @@ public final class Health implements Protocol<HealthMessage> {
     boolean isOfOtherPlaces = found != null && ailment != null && !sharePlaces(found, ailment);
     if (found != null && !isOfOtherPlaces) {
       sickAt = now;
-      ailment = found;
+      ailment = ailment == Ailment.STALLS && isResting ? ailment : found;
+    }
+    if (isResting && ailment == Ailment.CORES && change.isDone() && symptoms.isStalled()) {
+      ailment = Ailment.STALLS;
+      change = rest.begin(Ailment.STALLS);
     }
     boolean isWorse = isOfOtherPlaces && ailment == Ailment.CORES;
     if (isResting && change.isDone() && (now - sickAt >= recovery || !isAllowed() || isWorse)) {
@@ -197,7 +202,11 @@ public final class Health implements Protocol<HealthMessage> {
   }
 
   private static boolean sharePlaces(Ailment one, Ailment other) {
-    return (one == Ailment.CORES) == (other == Ailment.CORES);
+    return isOfCores(one) == isOfCores(other);
+  }
+
+  private static boolean isOfCores(Ailment ailment) {
+    return ailment == Ailment.CORES || ailment == Ailment.STALLS;
   }
 
   private void complain(String peer) {
@@ -215,7 +224,7 @@ public final class Health implements Protocol<HealthMessage> {
         return;
       }
       long taken = places.values().stream().filter(it -> sharePlaces(it.ailment, its)).count();
-      int each = its == Ailment.CORES ? MEMBERS_A_PLACE_TO_YIELD : MEMBERS_A_PLACE;
+      int each = isOfCores(its) ? MEMBERS_A_PLACE_TO_YIELD : MEMBERS_A_PLACE;
       if (taken >= Math.max(1, members.size() / each)) {
         host.send(patient, Lane.URGENT, new Full());
         return;
@@ -228,7 +237,7 @@ public final class Health implements Protocol<HealthMessage> {
   private boolean hasToo(Request request) {
     return switch (request.ailment()) {
       case DISK -> SLOWER * symptoms.recentSyncNanos() > request.delayNanos();
-      case CORES -> SLOWER * symptoms.recentWaitNanos() > request.delayNanos();
+      case CORES, STALLS -> SLOWER * symptoms.recentWaitNanos() > request.delayNanos();
       case LINK -> symptoms.mayHaveBadLink(members.keySet());
     };
   }

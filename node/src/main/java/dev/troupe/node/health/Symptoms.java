@@ -41,6 +41,12 @@ final class Symptoms {
 
   private static final int LAST_LOOKS_AT_CORES = (1 << 16) - 1;
 
+  /** A post passes several such queues, and so cannot be answered in time. */
+  private static final long STALLED = Duration.ofMillis(600).toNanos();
+
+  /** Of the last 32 looks. By then a node that yields has got rid of its busiest processes. */
+  private static final int STALLED_LOOKS = 20;
+
   private final Host<?> host;
   private final Examination examination;
 
@@ -54,6 +60,7 @@ final class Symptoms {
   private long recentSync;
   private int slowLooks;
   private int starvedLooks;
+  private int stalledLooks;
   private long recentWait;
 
   Symptoms(Host<?> host, Examination examination) {
@@ -89,6 +96,12 @@ final class Symptoms {
         examination.isCatchingUp()
             ? 0
             : (starvedLooks << 1 | (isStarved ? 1 : 0)) & LAST_LOOKS_AT_CORES;
+    stalledLooks = starvedLooks == 0 ? 0 : stalledLooks << 1 | (isStarved && wait >= STALLED ? 1 : 0);
+  }
+
+  /** Whether it has long been too far behind to serve its clients, and still is. */
+  boolean isStalled() {
+    return Integer.bitCount(stalledLooks) >= STALLED_LOOKS && isAcute(Ailment.STALLS);
   }
 
   /** The mean of the last few looks. */
@@ -106,6 +119,7 @@ final class Symptoms {
           2 * poorLooks.values().stream().filter(it -> (it & LAST_TWO) != 0).count()
               > poorLooks.size();
       case CORES -> (starvedLooks & LAST_TWO) != 0;
+      case STALLS -> (stalledLooks & LAST_TWO) != 0;
       case DISK -> slowLooks > 0;
     };
   }

@@ -83,7 +83,7 @@ class HealthTest implements Scenario {
 
     @Override
     public CompletableFuture<?> begin(Ailment ailment) {
-      assertThat(rests).isFalse();
+      assertThat(rests).isEqualTo(ailment == Ailment.STALLS);
       timesRested++;
       return CompletableFuture.completedFuture(rests = true);
     }
@@ -204,11 +204,32 @@ class HealthTest implements Scenario {
   }
 
   @Test
-  void threeOfThirtyYield() {
+  void fiveOfThirtyYield() {
     mostResting = 5;
     start(1, 30);
-    patients.subList(0, 3).forEach(it -> it.wait = SLOW);
-    cluster.runUntil(ofSeconds(15), () -> resting() == 3);
+    patients.subList(0, 5).forEach(it -> it.wait = SLOW);
+    cluster.runUntil(ofSeconds(15), () -> resting() == 5);
+  }
+
+  /** R1820. */
+  @Test
+  void oneThatStallsAlthoughItHasYieldedRestsInItsPlaceUntilItIsWell() {
+    mostResting = 2;
+    Patient starved = start(1, 5);
+    patients.getLast().sync = SLOW;
+    starved.wait = ofSeconds(1);
+    cluster.runFor(ofSeconds(18));
+    assertThat(starved.rests).isTrue();
+    assertThat(starved.health.isResting()).isFalse();
+
+    cluster.runUntil(ofSeconds(6), starved.health::isResting);
+    starved.wait = SLOW;
+    cluster.runFor(ofSeconds(60));
+    assertThat(starved.health.ailment()).isEqualTo(Ailment.STALLS);
+    assertThat(starved.timesRested).isEqualTo(2);
+
+    starved.wait = QUICK;
+    cluster.runUntil(ofSeconds(30), () -> !starved.rests && starved.health.ailment() == null);
   }
 
   /** D1523. Its requests got through only when its links had mended. */

@@ -61,6 +61,9 @@ public interface HostingEngine extends MessagingEngine, Processes {
   /** How many messages and callbacks a local process has yet to handle. It may be stale. */
   int workOf(Pid<?> local);
 
+  /** How many it has handled, as an unsigned number that wraps around. It may be stale. */
+  int handledBy(Pid<?> local);
+
   /** The weight of the messages that wait in all outboxes of this node. */
   long outboxBytes();
 
