@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * get most of its time: a node is missed after 3 s, and its signals are promised within 5. Overdue
  * recovery gets from the lower slots only the time in which they would sleep, until it has had a
  * backlog for a second. The node is then short of CPU, and what live work loses by a larger share
- * it would lose anyway, for longer. So every slot gives it its share.
+ * it would lose anyway, for longer. So every slot gives it its share. After five seconds
+ * that grows to three quarters, since live work alone would then fill the node.
  *
  * <p>A process is in each queue at most once, which bounds them.
  */
@@ -26,14 +27,22 @@ final class DeferredTasks {
   private static final long PRESSING_AFTER_NANOS = 1_000_000_000;
   private static final long BETWEEN_BACKLOGS_NANOS = 200_000_000;
 
+  private static final long STARVED_AFTER_NANOS = 5_000_000_000L;
+
+  /** Overdue signals leave live work an eighth of the time. */
+  static final int OVERDUE_TO_LIVE = 7;
+
+  private static final int STARVED_TO_LIVE = 3;
+
   private final Waves signals = new Waves();
   private final Waves recovery = new Waves();
   private final int firstSlot;
 
-  // The watchdog writes these three.
+  // The watchdog writes these four.
   private long backlogSeenAt = System.nanoTime() - BETWEEN_BACKLOGS_NANOS;
   private long backlogBegan;
   private volatile boolean isPressing;
+  private volatile boolean isStarved;
 
   DeferredTasks(int slots) {
     firstSlot = slots - Math.max(1, slots / 2);
@@ -66,6 +75,14 @@ final class DeferredTasks {
     if (isPressing != (goesOn && now - backlogBegan > PRESSING_AFTER_NANOS)) {
       isPressing = !isPressing;
     }
+    if (isStarved != (goesOn && now - backlogBegan > STARVED_AFTER_NANOS)) {
+      isStarved = !isStarved;
+    }
+  }
+
+  /** How many times as long as live work these tasks get, on a slot that takes them. */
+  int timesLive() {
+    return isOverdue() ? OVERDUE_TO_LIVE : isStarved ? STARVED_TO_LIVE : 1;
   }
 
   /** Whether signals are overdue. */

@@ -25,7 +25,7 @@ final class Shares {
     /** The turns of those who doze after a large fan-out. */
     FAN_OUTS(1),
 
-    /** Signals and recovery. They weigh as much as all the live sources that have tasks. */
+    /** Signals and recovery. They weigh as much as all the live sources that have tasks, or more. */
     DEFERRED(0);
 
     final int bit = 1 << ordinal();
@@ -43,9 +43,6 @@ final class Shares {
 
   /** A longer task would have lost its slot, so the rest was a pause of the JVM or the machine. */
   private static final long MOST_CHARGED_NANOS = 12_000_000;
-
-  /** Overdue signals leave live work an eighth of the time. Otherwise it has half. */
-  private static final int OVERDUE_TO_LIVE = 7;
 
   /** For each source, the time that it has had, divided by its weight. */
   private final long[] used = new long[SOURCES.length];
@@ -73,9 +70,9 @@ final class Shares {
    * Ends the stint, and begins the next.
    *
    * @param waiting the {@linkplain Source#bit bits} of the sources that have tasks
-   * @param overdue see {@link DeferredTasks#isOverdue}
+   * @param deferredToLive see {@link DeferredTasks#timesLive}
    */
-  void turn(long now, int waiting, boolean overdue) {
+  void turn(long now, int waiting, int deferredToLive) {
     used[serving.ordinal()] += Math.min(now - since, MOST_CHARGED_NANOS) / weight;
     Source next = null;
     int liveWeight = 0;
@@ -89,7 +86,7 @@ final class Shares {
     weight =
         serving != Source.DEFERRED
             ? serving.weight
-            : Math.max(1, liveWeight) * (overdue ? OVERDUE_TO_LIVE : 1);
+            : Math.max(1, liveWeight) * deferredToLive;
     level = used(serving);
     used[serving.ordinal()] = level;
     since = now;

@@ -67,7 +67,7 @@ final class TaskPicker {
             | (scheduler.arrivals.isEmpty() ? 0 : Source.ARRIVALS.bit)
             | (scheduler.fanOuts.isEmpty() ? 0 : Source.FAN_OUTS.bit)
             | (scheduler.deferred.hasTaskFor(slot) ? Source.DEFERRED.bit : 0);
-    shares.turn(now, waiting, scheduler.deferred.isOverdue());
+    shares.turn(now, waiting, scheduler.deferred.timesLive());
     if (shares.serving() == Source.ARRIVALS) {
       shareIfWorthIt();
     }

@@ -107,6 +107,26 @@ class DeferredTasksTest {
     assertThat(deferred.hasTaskFor(0)).isFalse();
   }
 
+  @Test
+  void aBacklogThatHasLastedFiveSecondsGetsThreeTimesAsLongAsLiveWork() {
+    var deferred = new DeferredTasks(4);
+    for (int i = 0; i < 600; i++) {
+      deferred.addRecovery(_ -> {});
+    }
+    long began = System.nanoTime();
+
+    look(deferred, began, 0, 5000);
+    assertThat(deferred.timesLive()).isOne();
+    look(deferred, began, 5000, 5200);
+    assertThat(deferred.timesLive()).isEqualTo(3);
+    for (int i = 0; i < 500; i++) {
+      assertThat(deferred.poll(0)).isNotNull();
+    }
+    look(deferred, began, 5200, 5500);
+
+    assertThat(deferred.timesLive()).isOne();
+  }
+
   private static void look(DeferredTasks deferred, long began, int fromMillis, int toMillis) {
     for (int millis = fromMillis; millis < toMillis; millis += 10) {
       deferred.onLook(began + millis * 1_000_000L);

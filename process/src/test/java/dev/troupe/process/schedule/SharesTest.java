@@ -52,7 +52,7 @@ class SharesTest {
     int bits = Arrays.stream(waiting).mapToInt(source -> source.bit).sum();
     double[] parts = new double[Source.values().length];
     for (long end = now + nanos; now < end; ) {
-      shares.turn(now, bits, overdue);
+      shares.turn(now, bits, overdue ? DeferredTasks.OVERDUE_TO_LIVE : 1);
       long stint = shares.serving() == slow ? LONG : SHORT;
       parts[shares.serving().ordinal()] += (double) stint / nanos;
       now += stint;
