@@ -40,10 +40,8 @@ final class DrainWindow {
     arrived++;
     long took = now - leftAt;
     boolean wasHeldUp = took - quickest.merge(kind, took, Math::min) > HELD_UP;
-    size = Math.clamp(size + (wasHeldUp && isOnTime(now) ? -1 : 1), NARROWEST, WIDEST);
-  }
-
-  boolean isOnTime(long now) {
-    return (double) arrived / planned > (double) (now - plannedAt) / NamesTiming.DRAIN.toNanos();
+    boolean isOnTime =
+        (double) arrived / planned > (double) (now - plannedAt) / NamesTiming.DRAIN.toNanos();
+    size = Math.clamp(size + (wasHeldUp && isOnTime ? -1 : 1), NARROWEST, WIDEST);
   }
 }

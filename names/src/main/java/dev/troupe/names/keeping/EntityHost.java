@@ -119,6 +119,12 @@ public final class EntityHost {
     rebalancer.drain(then);
   }
 
+  /** The same, but slowly and with nobody waiting for its end. */
+  public void beginYielding() {
+    stopHosting();
+    rebalancer.beginYielding();
+  }
+
   /** Until the drains are taken back, they do not wait for one move to begin the next. */
   public void hurryDrain() {
     rebalancer.hurryDrain();

@@ -33,7 +33,15 @@ import org.jspecify.annotations.Nullable;
  * next owner gets the processes running, and not at all while the cluster recovers from a loss.
  */
 final class Rebalancer {
-  /** So many may be stopping, unless the drain is behind its schedule. */
+  /**
+   * A move costs as much as ten messages, which a node without cores cannot spare. So it yields its
+   * processes over so long a time, and is usually well long before the quiet ones have their turn.
+   */
+  private static final long TO_YIELD = Duration.ofSeconds(150).toNanos();
+
+  /** But a few are not held back for longer than this each. */
+  private static final long SLOWEST_YIELDING = Duration.ofMillis(10).toNanos();
+
   private static final int MOVES_AT_ONCE = 256;
 
   /** The same in a hurry, and how many may then be on their way. */
@@ -115,13 +123,27 @@ final class Rebalancer {
   private boolean stepDue;
   private boolean isHurried;
 
+  /** Whether a yield is all that it drains for. */
+  private boolean isYielding;
+
+  private long betweenYields;
+  private long nextYieldAt;
+
   Rebalancer(EntityHost entityHost) {
     this.entityHost = entityHost;
   }
 
   void drain(Consumer<Optional<String>> then) {
     awaitingDrain.add(then);
+    isYielding = false;
     planned.removeIf(move -> move.nextOwner() != null);
+  }
+
+  /** A slow drain. */
+  void beginYielding() {
+    boolean isDraining = !awaitingDrain.isEmpty();
+    drain(_ -> {});
+    isYielding = !isDraining;
   }
 
   void hurryDrain() {
@@ -131,6 +153,7 @@ final class Rebalancer {
   /** Those that are on their way still go. */
   void callOffDrain() {
     isHurried = false;
+    isYielding = false;
     awaitingDrain.clear();
     planned.removeIf(move -> move.nextOwner() == null);
   }
@@ -167,11 +190,11 @@ final class Rebalancer {
       } else {
         owed.stream().filter(this::isReady).findFirst().ifPresent(this::planShare);
       }
-      step();
     } else {
       long later = Math.max(restUntil, entityHost.rpc.now() + BETWEEN_ROUNDS);
       owed.replaceAll(share -> share.round() > 1 ? share.inRound(share.round(), later) : share);
     }
+    step();
   }
 
   private double runningAnywhere(EntityKind kind) {
@@ -226,6 +249,7 @@ final class Rebalancer {
           .values()
           .forEach(alike -> alike.forEach(activation -> planned.add(new Move(activation, null))));
       window = new DrainWindow(planned.size(), entityHost.rpc.now());
+      betweenYields = Math.min(SLOWEST_YIELDING, TO_YIELD / (1 + planned.size()));
     }
     if (entityHost.activations().noneMatch(activation -> offered.contains(activation.kind))
         && !entityHost.successions.isHandingOver()
@@ -260,7 +284,7 @@ final class Rebalancer {
 
   private void step() {
     stepDue = false;
-    while (!planned.isEmpty() && moving < mostAtOnce(planned.element())) {
+    while (!planned.isEmpty() && moving < mostAtOnce(planned.element()) && takesATurn()) {
       Move move = planned.remove();
       Activation activation = move.activation();
       if (!activation.mayMove()) {
@@ -284,15 +308,23 @@ final class Rebalancer {
     }
   }
 
+  /** Turns that it has missed are made up for only briefly. */
+  private boolean takesATurn() {
+    long now = entityHost.rpc.now();
+    if (isYielding && nextYieldAt > now) {
+      return false;
+    }
+    nextYieldAt = Math.max(nextYieldAt, now - MOVES_AT_ONCE * betweenYields) + (isYielding ? betweenYields : 0);
+    return true;
+  }
+
   private int mostAtOnce(Move move) {
     if (move.nextOwner() != null) {
       return Math.max(1, ARRIVING_AT_ONCE / members.size());
     }
     return isHurried
         ? Math.min(HURRIED_MOVES_AT_ONCE, HURRIED_WINDOW - arriving)
-        : Math.min(
-            window.isOnTime(entityHost.rpc.now()) ? MOVES_AT_ONCE : DrainWindow.WIDEST,
-            window.size() - arriving);
+        : Math.min(MOVES_AT_ONCE, window.size() - arriving);
   }
 
   private void onLeft(Activation activation, NodeId nextOwner, Slot slot) {

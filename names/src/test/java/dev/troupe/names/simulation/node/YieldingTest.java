@@ -1,5 +1,7 @@
 package dev.troupe.names.simulation.node;
 
+import dev.troupe.names.Placement;
+import java.util.concurrent.CompletableFuture;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,6 +42,25 @@ class YieldingTest {
 
     yielding.callOffYielding();
     assertThat(hostedOfAnotherBatch()).isPositive();
+  }
+
+  /** R1820. */
+  @Test
+  void itIsSlowerThanADrainUntilOneBegins() {
+    yielding.callOffYielding();
+    int many = 2000;
+    cluster.await(
+        CompletableFuture.allOf(
+            IntStream.range(0, many)
+                .mapToObj(id -> cluster.node(0).kept("report", "many" + id).start(Placement.NEAR_CALLER))
+                .toArray(CompletableFuture<?>[]::new)));
+
+    yielding.yieldKeptProcesses();
+    cluster.simulation().runFor(ofSeconds(5));
+    assertThat(many - hostedOn(0)).isBetween(400, 800);
+
+    var _ = cluster.node(0).drain();
+    cluster.simulation().runUntil(ofSeconds(5), () -> hostedOn(0) == 0);
   }
 
   @Test
