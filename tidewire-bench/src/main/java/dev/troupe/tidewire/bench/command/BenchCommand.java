@@ -95,6 +95,7 @@ final class BenchCommand implements Callable<Integer> {
   int framesPerSecond = Limits.DEFAULT.framesPerSecond();
 
   @Mixin final BaselineOption baseline = new BaselineOption();
+  @Mixin final CacheOption cache = new CacheOption();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -113,6 +114,7 @@ final class BenchCommand implements Callable<Integer> {
     Machine machine = cpus != null ? Machine.of(cpus) : sockets ? all.firstHalf() : all;
     Path folder = folder();
     Consumer<Report> comparison = baseline.comparison();
+    jvmOptions.addAll(0, cache.trainFor(file.workload(), console::progress));
     Report report = run(file, folder, machine);
     comparison.accept(report);
     if (control) {
