@@ -1,8 +1,7 @@
 package dev.troupe.names.keeping;
 
-import java.util.TreeMap;
-import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
 import dev.troupe.cluster.view.Member;
@@ -17,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -314,7 +314,9 @@ final class Rebalancer {
     if (isYielding && nextYieldAt > now) {
       return false;
     }
-    nextYieldAt = Math.max(nextYieldAt, now - MOVES_AT_ONCE * betweenYields) + (isYielding ? betweenYields : 0);
+    nextYieldAt =
+        Math.max(nextYieldAt, now - MOVES_AT_ONCE * betweenYields)
+            + (isYielding ? betweenYields : 0);
     return true;
   }
 

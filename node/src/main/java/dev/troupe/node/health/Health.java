@@ -42,8 +42,8 @@ public final class Health implements Protocol<HealthMessage> {
 
     /**
      * Hands its work to the others, or only its kept processes if it lacks cores. The future
-     * completes when that has ended, however it did. A second call, for {@link Ailment#STALLS},
-     * may come before the {@link #end}.
+     * completes when that has ended, however it did. A second call, for {@link Ailment#STALLS}, may
+     * come before the {@link #end}.
      */
     CompletableFuture<?> begin(Ailment ailment);
 

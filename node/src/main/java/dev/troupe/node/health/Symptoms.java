@@ -96,7 +96,8 @@ final class Symptoms {
         examination.isCatchingUp()
             ? 0
             : (starvedLooks << 1 | (isStarved ? 1 : 0)) & LAST_LOOKS_AT_CORES;
-    stalledLooks = starvedLooks == 0 ? 0 : stalledLooks << 1 | (isStarved && wait >= STALLED ? 1 : 0);
+    stalledLooks =
+        starvedLooks == 0 ? 0 : stalledLooks << 1 | (isStarved && wait >= STALLED ? 1 : 0);
   }
 
   /** Whether it has long been too far behind to serve its clients, and still is. */

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * get most of its time: a node is missed after 3 s, and its signals are promised within 5. Overdue
  * recovery gets from the lower slots only the time in which they would sleep, until it has had a
  * backlog for a second. The node is then short of CPU, and what live work loses by a larger share
- * it would lose anyway, for longer. So every slot gives it its share. After five seconds
- * that grows to three quarters, since live work alone would then fill the node.
+ * it would lose anyway, for longer. So every slot gives it its share. After five seconds that grows
+ * to three quarters, since live work alone would then fill the node.
  *
  * <p>A process is in each queue at most once, which bounds them.
  */

@@ -25,7 +25,9 @@ final class Shares {
     /** The turns of those who doze after a large fan-out. */
     FAN_OUTS(1),
 
-    /** Signals and recovery. They weigh as much as all the live sources that have tasks, or more. */
+    /**
+     * Signals and recovery. They weigh as much as all the live sources that have tasks, or more.
+     */
     DEFERRED(0);
 
     final int bit = 1 << ordinal();
@@ -83,10 +85,7 @@ final class Shares {
       }
     }
     serving = next != null ? next : Source.OWN;
-    weight =
-        serving != Source.DEFERRED
-            ? serving.weight
-            : Math.max(1, liveWeight) * deferredToLive;
+    weight = serving != Source.DEFERRED ? serving.weight : Math.max(1, liveWeight) * deferredToLive;
     level = used(serving);
     used[serving.ordinal()] = level;
     since = now;

@@ -105,7 +105,8 @@ final class SignInQueue {
 
     @Override
     public void onStart(Context<Call> self) {
-      self.setUrgent(true); // Each slice has waited as recovery, and must not wait as live work too.
+      self.setUrgent(
+          true); // Each slice has waited as recovery, and must not wait as live work too.
       self.sendEvery(HALF_LIFE, Call.TICK);
     }
 

@@ -1,13 +1,13 @@
 package dev.troupe.names.simulation.node;
 
-import dev.troupe.names.Placement;
-import java.util.concurrent.CompletableFuture;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.names.Placement;
 import dev.troupe.names.runtime.NamesService;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,7 +52,8 @@ class YieldingTest {
     cluster.await(
         CompletableFuture.allOf(
             IntStream.range(0, many)
-                .mapToObj(id -> cluster.node(0).kept("report", "many" + id).start(Placement.NEAR_CALLER))
+                .mapToObj(
+                    id -> cluster.node(0).kept("report", "many" + id).start(Placement.NEAR_CALLER))
                 .toArray(CompletableFuture<?>[]::new)));
 
     yielding.yieldKeptProcesses();
