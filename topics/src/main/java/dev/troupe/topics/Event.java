@@ -15,14 +15,31 @@ public sealed interface Event<E> {
    * One message, with its publisher's key if it had one.
    *
    * @param timeMillis when it was published, since 1970. It is never less than that of the message
-   *     before it
+   *     before it, unless that is a notice
+   * @param revision null unless a {@link Reviser} has made or changed it
    */
   record Published<E>(
-      String topic, Position position, @Nullable Key key, E message, long timeMillis)
+      String topic,
+      Position position,
+      @Nullable Key key,
+      E message,
+      long timeMillis,
+      @Nullable Revision revision)
       implements Event<E>, Update<E> {
+    /** One that is as it was published. */
+    public Published(
+        String topic, Position position, @Nullable Key key, E message, long timeMillis) {
+      this(topic, position, key, message, timeMillis, null);
+    }
+
     /** One with the time 0, such as for a test. */
     public Published(String topic, Position position, @Nullable Key key, E message) {
       this(topic, position, key, message, 0);
+    }
+
+    /** See {@link Revision#isNotice}. */
+    public boolean isNotice() {
+      return revision != null && revision.isNotice();
     }
   }
 

@@ -52,9 +52,10 @@ public interface Subscribable<E> {
       @Nullable Position before, int count, @Nullable Position joinedAt);
 
   /**
-   * The newest message of a durable topic, and how many follow a position. That has every message
-   * that was accepted before this call. It is read from the disks, and gives the topic an owner
-   * only if those cannot tell by themselves where it ends.
+   * The newest message of a durable topic, and how many follow a position. {@linkplain Revision
+   * Notices} and withdrawn messages count for neither. That has every message that was accepted
+   * before this call. It is read from the disks, and gives the topic an owner only if those cannot
+   * tell by themselves where it ends.
    *
    * @param readThrough the last position that does not count, or null if all messages do
    * @param joinedAt as for {@link #history}
@@ -63,6 +64,20 @@ public interface Subscribable<E> {
    */
   CompletableFuture<Summary<E>> summary(
       @Nullable Position readThrough, @Nullable Position joinedAt);
+
+  /**
+   * The next messages and notices that a durable topic keeps above an offset. It is read as a
+   * {@link #summary} is, and fails as that does, or if this node cannot decode one.
+   *
+   * @param enoughBytes the page ends soon after so many, and after half a MiB in any case
+   */
+  CompletableFuture<Scan<E>> scan(long after, int enoughBytes);
+
+  /**
+   * What a durable topic was {@linkplain Reviser#keep told to keep}. It is read as a {@link
+   * #summary} is, and may show a request that was unconfirmed and is yet to be undone.
+   */
+  CompletableFuture<OwnLimits> ownLimits();
 
   /**
    * Asks the subscribing nodes who has a subscription or a feed just now. Nothing is stored for

@@ -3,6 +3,7 @@ package dev.troupe.topics;
 import dev.troupe.names.Names;
 import dev.troupe.process.Pid;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -42,6 +43,15 @@ public interface TopicKind<E> {
    *     IllegalStateException} if the kind is not durable
    */
   CompletableFuture<Map<String, Long>> latestTimes(Collection<String> ids);
+
+  /** How many shards a durable kind's ids are dealt out to. It is 0 until the cluster has logs. */
+  int shards();
+
+  /**
+   * The ids of a shard's durable topics, in the order of their UTF-8. It has each that had accepted
+   * a message before this call and still keeps it. It fails as {@link #latestTimes} does.
+   */
+  CompletableFuture<List<String>> ids(int shard);
 
   /**
    * Passes every message of this kind's topics to an exporter, at least once. Call it on every node

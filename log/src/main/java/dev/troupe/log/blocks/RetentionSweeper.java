@@ -11,7 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
 /**
@@ -24,13 +24,13 @@ public final class RetentionSweeper {
 
   private static final int LOOKS_IN_THE_JOURNAL = 60;
 
-  private record Result(boolean hasMore, boolean isFull, List<Amended> amended) {}
+  private record Result(boolean hasMore, long usedBytes, long freeBytes, List<Amended> amended) {}
 
   private final Host<?> host;
   private final StorePipeline store;
   private final Supplier<Cutoff> cutoff;
-  private final LongPredicate isFullAt;
-  private final Consumer<Boolean> onSpace;
+  private final LongUnaryOperator freeBeside;
+  private final FullDisks disks;
   private final Consumer<List<Amended>> onAmended;
 
   /** How far the journal had come at each of the last looks. */
@@ -38,19 +38,21 @@ public final class RetentionSweeper {
 
   private boolean isStarted;
 
-  /** {@code isFullAt} takes the bytes of the blocks, and may block. */
+  /**
+   * {@code freeBeside} takes the bytes of the blocks and gives those that are left. It may block.
+   */
   public RetentionSweeper(
       Host<?> host,
       StorePipeline store,
       Supplier<Cutoff> cutoff,
-      LongPredicate isFullAt,
-      Consumer<Boolean> onSpace,
+      LongUnaryOperator freeBeside,
+      FullDisks disks,
       Consumer<List<Amended>> onAmended) {
     this.host = host;
     this.store = store;
     this.cutoff = cutoff;
-    this.isFullAt = isFullAt;
-    this.onSpace = onSpace;
+    this.freeBeside = freeBeside;
+    this.disks = disks;
     this.onAmended = onAmended;
   }
 
@@ -89,14 +91,15 @@ public final class RetentionSweeper {
 
   private Result sweep(Entries entries, Cutoff now) {
     boolean mayExpireMore = entries.expiries().expireSome(now);
-    boolean isFull = isFullAt.test(entries.usedBytes());
-    boolean hasMore = entries.tidySome(now.millis(), isFull) || mayExpireMore;
-    return new Result(hasMore, isFull, entries.blocks().amender().takeAmended());
+    long used = entries.usedBytes();
+    long free = freeBeside.applyAsLong(used);
+    boolean hasMore = entries.tidySome(now.millis(), free <= 0) || mayExpireMore;
+    return new Result(hasMore, used, free, entries.blocks().amender().takeAmended());
   }
 
   private void onExpired(List<Result> results) {
     results.forEach(result -> onAmended.accept(result.amended()));
-    onSpace.accept(results.getLast().isFull());
+    disks.onOwnSpace(results.getLast().usedBytes(), results.getLast().freeBytes());
     if (results.stream().anyMatch(Result::hasMore)) {
       expire();
     } else {

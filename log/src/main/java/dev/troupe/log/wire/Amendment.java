@@ -10,14 +10,17 @@ import java.util.TreeMap;
  * repaired like any other, so every seat that has the log's records knows what to change. Readers
  * see only its message.
  *
- * <p>Its payload is the byte {@link #TAG}, whether it cuts, the number of replacements, each with
- * its offset and length, and then the message. In a log that has amendments, no other payload may
- * begin with that byte.
+ * <p>Its payload is the byte {@link #TAG}, whether it cuts, the offset that it carries, the number
+ * of replacements, each with its offset and length, and then the message. In a log that has
+ * amendments, no other payload may begin with that byte.
  *
  * @param cuts whether all earlier records are erased
  * @param replacements the new payloads, by their offsets
+ * @param carried the offset of the replacement that repeats its message, or 0. That goes when this
+ *     record is replaced, so whatever replaces this record must replace that one too
  */
-public record Amendment(boolean cuts, NavigableMap<Long, Bytes> replacements, Bytes message) {
+public record Amendment(
+    boolean cuts, NavigableMap<Long, Bytes> replacements, long carried, Bytes message) {
   private static final byte TAG = (byte) 0xFF;
 
   /** Those of a block, by their offsets. */
@@ -40,12 +43,12 @@ public record Amendment(boolean cuts, NavigableMap<Long, Bytes> replacements, By
   }
 
   public Bytes toPayload() {
-    int size = 2 + Integer.BYTES + message.length();
+    int size = 2 + Long.BYTES + Integer.BYTES + message.length();
     for (Bytes payload : replacements.values()) {
       size += Long.BYTES + Integer.BYTES + payload.length();
     }
     var out = ByteBuffer.allocate(size).put(TAG).put((byte) (cuts ? 1 : 0));
-    out.putInt(replacements.size());
+    out.putLong(carried).putInt(replacements.size());
     replacements.forEach(
         (offset, payload) -> out.putLong(offset).putInt(payload.length()).put(payload.asBuffer()));
     return Bytes.copyOf(out.put(message.asBuffer()).array());
@@ -60,16 +63,16 @@ public record Amendment(boolean cuts, NavigableMap<Long, Bytes> replacements, By
 
   /**
    * A seat may get an earlier amendment only in its replaced form, and must still learn from that
-   * what this one does not repeat.
+   * what no later one repeats.
    */
-  private Bytes replacing(Bytes old, Bytes next) {
+  private static Bytes replacing(Bytes old, Bytes next) {
     byte[] bytes = old.toArray();
     if (!isAt(bytes, 0, bytes.length)) {
       return next;
     }
     Amendment earlier = read(bytes, 0, bytes.length);
-    earlier.replacements.keySet().removeAll(replacements.keySet());
-    return new Amendment(earlier.cuts, earlier.replacements, next).toPayload();
+    earlier.replacements.remove(earlier.carried);
+    return new Amendment(earlier.cuts, earlier.replacements, 0, next).toPayload();
   }
 
   private static boolean isAt(byte[] bytes, int from, int length) {
@@ -79,11 +82,12 @@ public record Amendment(boolean cuts, NavigableMap<Long, Bytes> replacements, By
   private static Amendment read(byte[] bytes, int from, int length) {
     var in = ByteBuffer.wrap(bytes, from + 1, length - 1);
     boolean cuts = in.get() != 0;
+    long carried = in.getLong();
     var replacements = new TreeMap<Long, Bytes>();
     for (int left = in.getInt(); left > 0; left--) {
       replacements.put(in.getLong(), take(in, in.getInt()));
     }
-    return new Amendment(cuts, replacements, take(in, in.remaining()));
+    return new Amendment(cuts, replacements, carried, take(in, in.remaining()));
   }
 
   private static Bytes take(ByteBuffer in, int length) {

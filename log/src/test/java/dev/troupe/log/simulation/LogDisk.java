@@ -8,6 +8,10 @@ import dev.troupe.cluster.view.Shards;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.store.OpenStore;
 import dev.troupe.log.store.ReminderIndex;
+import dev.troupe.log.wire.Block;
+import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.LogQuestion.Fetch;
+import dev.troupe.log.wire.Mark;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.MemoryStorage;
@@ -191,8 +195,8 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
   }
 
   @Override
-  public boolean isNearlyFull() {
-    return isNearlyFull;
+  public long freeBytes() {
+    return isNearlyFull ? 0 : Long.MAX_VALUE;
   }
 
   /** The entries that a start would find in what is synced. */
@@ -200,6 +204,27 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
     List<SeatEntry> all = new ArrayList<>();
     for (int shard = 0; shard < MOST_SHARDS; shard++) {
       recovered().scan(shard, Bytes.EMPTY, all::add);
+    }
+    return all;
+  }
+
+  /** The records that a start would find: filed, stray or in a head. */
+  public List<Bytes> records() {
+    List<Bytes> all = new ArrayList<>();
+    for (int shard = 0; shard < MOST_SHARDS; shard++) {
+      List<SeatEntry> entries = new ArrayList<>();
+      recovered().scan(shard, Bytes.EMPTY, entries::add);
+      for (SeatEntry entry : entries) {
+        if (entry.head().chain() instanceof Chain chain) {
+          Mark end = chain.newest().end();
+          var gap = new Fetch(entry.name(), chain.epoch(), end, 0, end.offset(), 1, false);
+          for (List<Block> next; !(next = recovered().blocks().lowestIn(shard, gap)).isEmpty(); ) {
+            next.forEach(block -> all.add(block.records()));
+            gap = gap.above(next.getLast().last());
+          }
+          all.add(chain.newest().records());
+        }
+      }
     }
     return all;
   }

@@ -257,7 +257,40 @@ class RecordsStoriesTest extends RecordsStories {
   }
 
   @Test
-  void aNearlyFullDiskHasRecordsRefusedOnlyWhereItIsAHome() {
+  void aLogThatTakesMostOfTheBudgetIsRefusedWhileOthersAreNot() {
+    budgetBytes = 1_000_000;
+    recordBytes = 10_000;
+    start(3);
+    HeldLog noisy = open(cluster.machine(0), ID);
+    HeldLog quiet = open(cluster.machine(1), "quiet");
+
+    while (!noisy.lacksDisk()) {
+      post(noisy, 1, 1);
+    }
+    simulation.runFor(ofSeconds(3));
+
+    assertThat(lastNumber).isBetween(70L, 80L);
+    assertThat(noisy.lacksDisk()).isTrue();
+    assertThat(quiet.lacksDisk()).isFalse();
+  }
+
+  @Test
+  void whatHasExpiredDoesNotCountAgainstALog() {
+    budgetBytes = 1_000_000;
+    keptBytes = 100_000;
+    recordBytes = 10_000;
+    start(3);
+    HeldLog log = open(cluster.machine(0), ID);
+
+    for (int round = 0; round < 200; round++) {
+      post(log, 1, 1);
+      simulation.runFor(ofSeconds(2));
+      assertThat(log.lacksDisk()).as("round %d", round).isFalse();
+    }
+  }
+
+  @Test
+  void nearlyFullDisksHaveRecordsRefusedOnlyOnceNoThreeOthersAreLeft() {
     start(5);
     HeldLog log = open(seats().get(3), ID);
 
@@ -266,6 +299,10 @@ class RecordsStoriesTest extends RecordsStories {
     assertThat(log.lacksDisk()).isFalse();
 
     LogDisk.of(seats().get(1)).setNearlyFull(true);
+    simulation.runFor(ofSeconds(3));
+    assertThat(log.lacksDisk()).isFalse();
+
+    LogDisk.of(seats().get(2)).setNearlyFull(true);
     simulation.runFor(ofSeconds(3));
     assertThat(log.lacksDisk()).isTrue();
   }

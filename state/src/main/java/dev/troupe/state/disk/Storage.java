@@ -28,9 +28,9 @@ public interface Storage {
     return true;
   }
 
-  /** Whether its file system has so little room that what can be refused should be. */
-  default boolean isNearlyFull() {
-    return false;
+  /** What its file system has room for. At 0 or less, what can be refused should be. */
+  default long freeBytes() {
+    return Long.MAX_VALUE;
   }
 
   /** For how long writes have waited for flushes and compactions. It does not block. */

@@ -25,7 +25,7 @@ record Absences(Chat chat, Missed.Notifier notifier) implements Exporter<Post> {
   public void export(List<Event<Post>> events) throws Exception {
     var byRoom = new LinkedHashMap<String, List<Event.Published<Post>>>();
     for (Event<Post> event : events) {
-      if (event instanceof Event.Published<Post> post) {
+      if (event instanceof Event.Published<Post> post && !post.isNotice()) {
         byRoom.computeIfAbsent(post.topic(), _ -> new ArrayList<>()).add(post);
       }
     }

@@ -30,7 +30,7 @@ record HookedExporter(List<Exporter<Post>> parts) implements Exporter<Post> {
   }
 
   private static void tell(Hooks hooks, Event<Post> event) {
-    if (event instanceof Event.Published<Post> post) {
+    if (event instanceof Event.Published<Post> post && !post.isNotice()) {
       hooks.onPublished(post.topic(), post.position(), post.message());
     }
   }

@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.chat;
 
+import dev.troupe.topics.Event;
 import dev.troupe.topics.Exporter;
 import dev.troupe.topics.Position;
 import java.util.Optional;
@@ -61,13 +62,26 @@ public interface Hooks {
   }
 
   /**
-   * Whether this post may be made, and if not, why. It runs in the room and must not block. Only
-   * the author's later posts wait for the result. A retry with the same key is not checked again,
-   * unless the room has changed its node. If it fails or takes 30 s, the post is refused as
-   * unavailable.
+   * Whether this post may be made, and if not, why. It must not block. Only the author's later
+   * posts wait for the result. A retry with the same key is not checked again, unless the room has
+   * changed its node. If it fails or takes 30 s, the post is refused as unavailable.
    */
   default CompletableFuture<Ruling> checkPost(String room, Post post) {
     return CompletableFuture.completedFuture(Ruling.ALLOWED);
+  }
+
+  /**
+   * Whether a member may edit this post, which it can read. By default only its author may. The new
+   * text is then {@linkplain #checkPost checked} as a post of that author. It must not block. If it
+   * fails, the edit is unavailable.
+   */
+  default CompletableFuture<Boolean> mayEdit(String user, Event.Published<Post> post) {
+    return CompletableFuture.completedFuture(post.message().author().equals(user));
+  }
+
+  /** The same for a deletion. */
+  default CompletableFuture<Boolean> mayDelete(String user, Event.Published<Post> post) {
+    return CompletableFuture.completedFuture(post.message().author().equals(user));
   }
 
   /**
@@ -79,7 +93,8 @@ public interface Hooks {
   default void onPublished(String room, Position position, Post post) {}
 
   /**
-   * Gets every post at least once and in batches, such as for an archive. Posts are kept until it
+   * Gets every post, and every {@linkplain Event.Published#revision notice} of an edit, a deletion
+   * or an erasure, at least once and in batches, such as for an archive. Posts are kept until it
    * has taken them, and one that it refuses holds up only its room. It is asked for once, as the
    * node starts, and needs posts to be kept on disk.
    */

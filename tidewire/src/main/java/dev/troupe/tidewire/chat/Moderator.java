@@ -77,7 +77,7 @@ final class Moderator {
     waitingBytes.release(weightOf(post));
   }
 
-  /** Only the room calls it, so no two calls for one key overlap. */
+  /** Calls for one key that overlap may each ask. Those of a room never do. */
   CompletableFuture<Ruling> check(String room, Post post, @Nullable Key key) {
     if (key == null) {
       return ask(room, post);

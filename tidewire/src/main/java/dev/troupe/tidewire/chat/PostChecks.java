@@ -8,9 +8,11 @@ import dev.troupe.topics.Receipt;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The posts of one room that wait for their checks. It runs inside the room. All are checked at
@@ -24,14 +26,14 @@ final class PostChecks {
   private record Waiting(
       Publish request, CompletableFuture<Ruling> ruling, CompletableFuture<?> turn) {}
 
-  private final Context<Publish> self;
+  private final Context<Room.Command> self;
   private final Publisher<Post> topic;
   private final Moderator moderator;
   private final Function<Publish, Receipt> publish;
   private final Map<String, Deque<Waiting>> byAuthor = HashMap.newHashMap(1);
 
   PostChecks(
-      Context<Publish> self,
+      Context<Room.Command> self,
       Publisher<Post> topic,
       Moderator moderator,
       Function<Publish, Receipt> publish) {
@@ -60,6 +62,15 @@ final class PostChecks {
         .add(new Waiting(request, ruling, turn));
     if (earlier == null) {
       settleFor(post.author());
+    }
+  }
+
+  /** With null, those of all authors. */
+  void refuseAllOf(@Nullable String author) {
+    for (String each : author == null ? List.copyOf(byAuthor.keySet()) : List.of(author)) {
+      if (byAuthor.remove(each) instanceof Deque<Waiting> line) {
+        line.forEach(it -> topic.reject(it.request().ticket(), Rejections.of(Ruling.REFUSED)));
+      }
     }
   }
 

@@ -136,7 +136,7 @@ final class Remainders {
     var after = new Position(until.epoch(), Math.max(need.after().offset(), rest.emptyThrough));
     long through = Math.min(until.offset(), after.offset() + rest.reach);
     self.onComplete(
-        chat.history(need.room(), new Position(after.epoch(), through + 1), POSTS_A_PAGE, after),
+        chat.events(need.room(), new Position(after.epoch(), through + 1), POSTS_A_PAGE, after),
         page -> {
           if (arrears.stillHas(need)) {
             onPage(rest, need, page, through - after.offset(), through, until);

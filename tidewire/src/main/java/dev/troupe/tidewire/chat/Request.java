@@ -59,6 +59,39 @@ public sealed interface Request extends SessionMessage {
     }
   }
 
+  /** A request about an earlier post, which the {@link Hooks} must allow. */
+  sealed interface OfAPost extends Request {
+    /** The client's own. */
+    long tag();
+
+    /** The post's room. */
+    String room();
+
+    /** The offset of the post's position. */
+    long number();
+  }
+
+  /** Gives a post another text and data. Its key, position and answer are as for a {@link Say}. */
+  record Edit(
+      long tag,
+      String room,
+      long number,
+      String text,
+      @Nullable String data,
+      @Nullable String key,
+      @Nullable Position after)
+      implements OfAPost {
+    /** Refuses a key that is too long. */
+    public Edit {
+      if (key != null && key.length() > Key.MAX_LENGTH) {
+        throw new IllegalArgumentException("A key has at most " + Key.MAX_LENGTH + " characters");
+      }
+    }
+  }
+
+  /** Removes a post. Done means that this is on disk, by this request or an earlier one. */
+  record Delete(long tag, String room, long number) implements OfAPost {}
+
   /** Makes the user a member. Done means that this is on disk and the room is live. */
   record Join(long tag, String room) implements Request {}
 

@@ -143,7 +143,8 @@ final class Signals {
   }
 
   void onHeard(Heard heard, @Nullable Reading reading) throws Exception {
-    if (heard.update() instanceof Event.Published<Signal>(var room, var position, _, var signal, _)
+    if (heard.update()
+            instanceof Event.Published<Signal>(var room, var position, _, var signal, _, _)
         && isOpen.test(room)
         && rooms.get(room) instanceof Listening listening
         && listening.advanceTo(position)) {

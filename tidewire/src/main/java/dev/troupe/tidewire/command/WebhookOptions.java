@@ -15,7 +15,8 @@ import picocli.CommandLine.Option;
 
 /** The options that make a backend's HTTP server the chat's hooks. */
 final class WebhookOptions {
-  private static final String TYPES = "join, post, signal, list, watch, export and missed";
+  private static final String TYPES =
+      "join, post, edit, delete, signal, list, watch, export and missed";
 
   @Option(
       names = "--webhook",

@@ -118,7 +118,8 @@ public final class Conversations<E> {
         .summary(read == null ? stay.from() : read, stay.history())
         .thenApply(
             it -> {
-              long millis = it.last() == null ? place.timeMillis() : it.last().timeMillis();
+              long millis =
+                  Math.max(place.timeMillis(), it.last() == null ? 0 : it.last().timeMillis());
               return new Conversation<>(place.room(), millis, it.last(), read, it.unread());
             });
   }

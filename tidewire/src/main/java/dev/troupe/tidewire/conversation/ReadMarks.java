@@ -65,6 +65,11 @@ public final class ReadMarks {
         .thenApply(marks -> (unwritten.isEmpty() ? marks : marks.with(unwritten)).byRoom());
   }
 
+  /** Drops the marks that are on disk. */
+  public CompletableFuture<?> forget(String user) {
+    return records.promise(user).thenCompose(promise -> promise.commit(Marks.NONE));
+  }
+
   private CompletableFuture<Marks> read(String user, int readsLeft) {
     return records
         .read(user)

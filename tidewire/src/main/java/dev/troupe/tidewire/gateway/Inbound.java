@@ -7,9 +7,11 @@ import dev.troupe.tidewire.chat.Cursor;
 import dev.troupe.tidewire.chat.Request;
 import dev.troupe.tidewire.conversation.Conversations;
 import dev.troupe.tidewire.conversation.Place;
+import dev.troupe.topics.OwnLimits;
 import dev.troupe.topics.Position;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,13 +31,18 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/** One message from a client. Fields that it does not know are ignored, except in a post. */
+/**
+ * One message from a client. Fields that it does not know are ignored, except in a post or an edit.
+ */
 final class Inbound {
   static final int MAX_TEXT_LENGTH = 4000;
   static final int MAX_DATA_BYTES = 5000;
 
   private static final List<String> POST_FIELDS =
       List.of("type", "id", "room", "text", "data", "key", "after");
+
+  private static final List<String> EDIT_FIELDS =
+      List.of("type", "id", "room", "number", "text", "data", "key", "after");
 
   private static final int USUAL_PAGE = 50;
   private static final Pattern SHAPE_OF_A_POSITION = Pattern.compile("([0-9a-f]{16}-)[0-9]+");
@@ -219,6 +226,12 @@ final class Inbound {
       case "join" -> new Request.Join(tag(), checkNewName("room", string("room")));
       case "leave" -> new Request.Leave(tag(), name("room"));
       case "post" -> post(now);
+      case "edit" -> {
+        allowOnly(EDIT_FIELDS);
+        yield edit(tag(), name("room"), number(json.path("number").toString()));
+      }
+      case "delete" ->
+          new Request.Delete(tag(), name("room"), number(json.path("number").toString()));
       case "history" -> history(tag(), name("room"), optional("before"), limit());
       case "members" -> members(tag(), name("room"), optional("after"), limit());
       case "conversations" -> conversations(tag(), optional("after"), limit());
@@ -232,7 +245,7 @@ final class Inbound {
       case "unlisten" -> new Request.Unlisten(name("room"));
       default ->
           throw new Invalid(
-              "'type' must be join, leave, post, history, members, conversations, read, reads, watch_reads, watch, unwatch, signal, listen, unlisten, refresh or ping");
+              "'type' must be join, leave, post, edit, delete, history, members, conversations, read, reads, watch_reads, watch, unwatch, signal, listen, unlisten, refresh or ping");
     };
   }
 
@@ -246,6 +259,34 @@ final class Inbound {
   private Request.Say post(long now) throws Invalid {
     allowOnly(POST_FIELDS);
     return new Request.Say(tag(), name("room"), text(), data(), key(), after(), now);
+  }
+
+  Request.Edit edit(long tag, String room, long number) throws Invalid {
+    return new Request.Edit(tag, room, number, text(), data(), key(), after());
+  }
+
+  static long number(String text) throws Invalid {
+    if (!text.matches("[0-9]{1,18}")) {
+      throw new Invalid("'number' must be a whole number, as a post gave it");
+    }
+    return Long.parseLong(text);
+  }
+
+  OwnLimits limits() throws Invalid {
+    Long seconds = whole("seconds");
+    try {
+      return new OwnLimits(seconds == null ? null : Duration.ofSeconds(seconds), whole("bytes"));
+    } catch (IllegalArgumentException outOfRange) {
+      throw new Invalid("'seconds' must be from 1 to 100 years, and 'bytes' at least 1024");
+    }
+  }
+
+  private @Nullable Long whole(String field) throws Invalid {
+    JsonNode value = json.path(field);
+    if (json.hasNonNull(field) && !(value.isIntegralNumber() && value.canConvertToLong())) {
+      throw new Invalid("'" + field + "' must be a whole number");
+    }
+    return json.hasNonNull(field) ? value.longValue() : null;
   }
 
   private @Nullable String optional(String field) throws Invalid {

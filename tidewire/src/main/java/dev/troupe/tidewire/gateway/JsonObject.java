@@ -39,6 +39,10 @@ final class JsonObject {
     return putArray(field, texts, this::quote);
   }
 
+  JsonObject putNumbers(String field, Collection<Long> numbers) {
+    return putArray(field, numbers, json::append);
+  }
+
   JsonObject putObjects(String field, Collection<JsonObject> objects) {
     return putArray(field, objects, json::append);
   }

@@ -152,6 +152,9 @@ final class SocketClient implements Client {
     } else if (request instanceof Request.Signal signal
         && service.chat().refusalOfAPost(signal.tag()).orElse(null) instanceof Notice refusal) {
       onNotice(refusal);
+    } else if (request instanceof Request.OfAPost change
+        && service.chat().refusalOfAPost(change.tag()).orElse(null) instanceof Notice refusal) {
+      onNotice(refusal);
     } else {
       started.send(request);
     }

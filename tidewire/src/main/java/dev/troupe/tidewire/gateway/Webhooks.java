@@ -37,13 +37,17 @@ public final class Webhooks implements Hooks {
     JOIN,
     /** A check of each post. */
     POST,
+    /** A check of who edits a post. */
+    EDIT,
+    /** A check of who deletes a post. */
+    DELETE,
     /** A check of each signal. */
     SIGNAL,
     /** A check of each list of members. */
     LIST,
     /** A check of each watch. */
     WATCH,
-    /** Every post, once it is stored. */
+    /** Every post, edit, deletion and erasure, once it is stored. */
     EXPORT,
     /** The members who were offline for a post. */
     MISSED
@@ -94,6 +98,24 @@ public final class Webhooks implements Hooks {
   @Override
   public CompletableFuture<Boolean> mayWatch(String user, String other) {
     return allows(Type.WATCH, true, () -> about(Type.WATCH, user).put("other", other));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> mayEdit(String user, Event.Published<Post> post) {
+    return mayChange(Type.EDIT, user, post);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> mayDelete(String user, Event.Published<Post> post) {
+    return mayChange(Type.DELETE, user, post);
+  }
+
+  private CompletableFuture<Boolean> mayChange(Type type, String user, Event.Published<Post> post) {
+    return allows(
+        type,
+        post.message().author().equals(user),
+        () ->
+            about(type, user).put("room", post.topic()).putJson("post", objectOf(post).toString()));
   }
 
   @Override

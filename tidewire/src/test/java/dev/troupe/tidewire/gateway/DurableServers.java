@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
 /** Three servers in this JVM that keep posts on disk, with the server API of the first. */
@@ -54,6 +55,10 @@ final class DurableServers implements AutoCloseable {
         .atMost(Talker.PATIENCE)
         .until(() -> servers.get(node).chat().sessionsNotYetPresent() == 0);
     return talker;
+  }
+
+  Talker resume(int node, String user, Map<String, String> positions) {
+    return Talker.resume(servers.get(node).gateway().uri(), tokens, user, positions);
   }
 
   /** Posts through the API, and returns the position. */

@@ -49,8 +49,11 @@ final class RelayTail {
         : List.of();
   }
 
+  /** A notice may have outdated what is here, and every page that lacks it. */
   void onFrame(TopicEntry entry) {
-    if (entry.position().offset() == end().offset() + 1 && take(entry.weight())) {
+    if (entry.position().offset() == end().offset() + 1
+        && !entry.isNotice()
+        && take(entry.weight())) {
       entries.add(entry);
     } else {
       restartAt(entry.position());

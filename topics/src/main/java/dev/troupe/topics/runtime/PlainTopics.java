@@ -11,9 +11,11 @@ import dev.troupe.topics.Feed;
 import dev.troupe.topics.From;
 import dev.troupe.topics.History;
 import dev.troupe.topics.Key;
+import dev.troupe.topics.OwnLimits;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
 import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Scan;
 import dev.troupe.topics.Subscribers;
 import dev.troupe.topics.Subscription;
 import dev.troupe.topics.Summary;
@@ -22,6 +24,7 @@ import dev.troupe.topics.Topics;
 import dev.troupe.topics.Update;
 import dev.troupe.topics.wire.Frame;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +63,16 @@ record PlainTopics<E>(
     return topics.latestTimes(ids);
   }
 
+  @Override
+  public int shards() {
+    return topics.shards();
+  }
+
+  @Override
+  public CompletableFuture<List<String>> ids(int shard) {
+    return topics.ids(shard);
+  }
+
   private record Handle<E>(
       EntityTopic<PlainEntity.Publish, E> topic, Class<E> type, Codec codec, boolean isDurable)
       implements Topic<E> {
@@ -94,6 +107,16 @@ record PlainTopics<E>(
     public CompletableFuture<Summary<E>> summary(
         @Nullable Position readThrough, @Nullable Position joinedAt) {
       return topic.summary(readThrough, joinedAt);
+    }
+
+    @Override
+    public CompletableFuture<Scan<E>> scan(long after, int enoughBytes) {
+      return topic.scan(after, enoughBytes);
+    }
+
+    @Override
+    public CompletableFuture<OwnLimits> ownLimits() {
+      return topic.ownLimits();
     }
 
     @Override

@@ -9,12 +9,15 @@ import dev.troupe.log.runtime.LogRecord;
 import dev.troupe.log.runtime.Tip;
 import dev.troupe.process.WorkClass;
 import dev.troupe.topics.Event;
+import dev.troupe.topics.OwnLimits;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.Scan;
 import dev.troupe.topics.Summary;
 import dev.troupe.topics.TopicUnavailableException;
 import dev.troupe.topics.owner.OwnedKind;
 import dev.troupe.topics.wire.TopicEntry;
 import dev.troupe.topics.wire.TopicMessage;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * and at most one block more. If the seats cannot tell, the owner's head decides about that block.
  */
 record Summaries(DurableKind<?> logs, Class<?> type, OwnedKind.Parts parts) {
+  private static final int LARGEST_PAGE = 512;
+  private static final int PAGE_BYTES = 128 << 10;
+
   CompletableFuture<Map<String, Long>> latestTimes(Collection<String> ids) {
     return onAWorker(logs.find(ids))
         .thenApply(
@@ -51,6 +57,50 @@ record Summaries(DurableKind<?> logs, Class<?> type, OwnedKind.Parts parts) {
                 found
                     .map(tip -> read(id, tip, readThrough, joinedAt))
                     .orElseGet(() -> completedFuture(new Summary<>(null, 0))));
+  }
+
+  CompletableFuture<List<String>> ids(int shard) {
+    return onAWorker(logs.list(shard)).thenApply(all -> all.stream().map(Listed::id).toList());
+  }
+
+  CompletableFuture<OwnLimits> limitsOf(String id) {
+    return find(id)
+        .thenApply(found -> found.map(it -> limitsIn(it.furthest())).orElse(OwnLimits.NONE));
+  }
+
+  private static OwnLimits limitsIn(Tip tip) {
+    return new OwnLimits(
+        tip.keptMillis() == 0 ? null : Duration.ofMillis(tip.keptMillis()),
+        tip.keptBytes() == 0 ? null : tip.keptBytes());
+  }
+
+  CompletableFuture<Scan<Object>> scan(
+      String id, long after, int enoughBytes, Supplier<CompletableFuture<Position>> head) {
+    return tipOf(id, head)
+        .thenCompose(
+            found ->
+                found
+                    .filter(tip -> after < tip.last())
+                    .map(tip -> scan(id, tip, Math.max(0, after), Math.max(1, enoughBytes)))
+                    .orElseGet(() -> completedFuture(new Scan<>(List.of(), false))));
+  }
+
+  private CompletableFuture<Scan<Object>> scan(String id, Tip tip, long after, int enoughBytes) {
+    return onAWorker(logs.read(id, tip, after, tip.last(), enoughBytes))
+        .thenApply(
+            page ->
+                new Scan<>(
+                    page.all().stream().map(it -> mustOpen(id, tip, it)).toList(),
+                    !page.all().isEmpty() && tip.beforeNext(page.last()) < tip.last()));
+  }
+
+  private Event.Published<Object> mustOpen(String id, Tip tip, LogRecord record) {
+    if (open(id, tip, record) instanceof Event.Published<Object> published) {
+      return published;
+    }
+    throw new TopicUnavailableException(
+        "This node cannot decode the message at offset %d of topic %s. Ask a node that can"
+            .formatted(record.offset(), id));
   }
 
   private CompletableFuture<Optional<Tip>> tipOf(
@@ -79,9 +129,9 @@ record Summaries(DurableKind<?> logs, Class<?> type, OwnedKind.Parts parts) {
       String id, Tip tip, @Nullable Position readThrough, @Nullable Position joinedAt) {
     long withheld = joinedAt == null ? 0 : offsetOf(joinedAt, tip, tip.began());
     long after = Math.max(withheld, readThrough == null ? 0 : offsetOf(readThrough, tip, 0));
-    return onAWorker(logs.newest(id, tip))
+    return lastMessage(id, tip, withheld, 0, 1)
         .thenCombine(
-            onAWorker(logs.countAfter(id, tip, after)),
+            count(id, tip, after, 0),
             (newest, unread) ->
                 new Summary<>(
                     newest
@@ -89,6 +139,38 @@ record Summaries(DurableKind<?> logs, Class<?> type, OwnedKind.Parts parts) {
                         .map(it -> open(id, tip, it))
                         .orElse(null),
                     unread));
+  }
+
+  /** It reads back over notices, in pages that grow. */
+  private CompletableFuture<Optional<LogRecord>> lastMessage(
+      String id, Tip tip, long withheld, long skipped, int records) {
+    return onAWorker(logs.newest(id, tip, skipped, records))
+        .thenCompose(
+            page -> {
+              Optional<LogRecord> found =
+                  page.reversed().stream().filter(it -> !TopicEntry.isNotice(it)).findFirst();
+              return found.isPresent()
+                      || page.size() < records
+                      || page.getFirst().offset() <= withheld
+                  ? completedFuture(found)
+                  : lastMessage(
+                      id, tip, withheld, skipped + records, Math.min(8 * records, LARGEST_PAGE));
+            });
+  }
+
+  /** Only the records up to the last notice need be looked at. */
+  private CompletableFuture<Long> count(String id, Tip tip, long after, long soFar) {
+    if (after >= tip.amended() || soFar > Summary.EXACT_UP_TO) {
+      return onAWorker(logs.countAfter(id, tip, after)).thenApply(rest -> soFar + rest);
+    }
+    return onAWorker(logs.read(id, tip, after, tip.amended(), PAGE_BYTES))
+        .thenCompose(
+            page ->
+                count(
+                    id,
+                    tip,
+                    page.all().isEmpty() ? tip.amended() : page.last(),
+                    soFar + page.all().stream().filter(it -> !TopicEntry.isNotice(it)).count()));
   }
 
   /**

@@ -22,6 +22,7 @@ import dev.troupe.topics.Numbering;
 import dev.troupe.topics.PubSub;
 import dev.troupe.topics.Publisher;
 import dev.troupe.topics.Retention;
+import dev.troupe.topics.Revision;
 import dev.troupe.topics.Topics;
 import dev.troupe.topics.admission.NodeAdmission;
 import dev.troupe.topics.admission.OwnerAdmission;
@@ -120,7 +121,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
     var links =
         new TopicLinks(
             engine,
-            codec.register(PlainEntity.Publish.class),
+            codec.register(PlainEntity.Publish.class, Revision.class),
             view,
             names::isReviving,
             timeOfDay.getAsLong());

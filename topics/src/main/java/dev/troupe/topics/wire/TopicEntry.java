@@ -10,6 +10,7 @@ import dev.troupe.process.message.Trace;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.Revision;
 import dev.troupe.topics.Update;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -30,6 +31,8 @@ public final class TopicEntry implements Trace.Carrier {
   // The bits of an entry's first byte.
   private static final int HAS_KEY = 1;
   private static final int HAS_TIME = 2;
+  private static final int HAS_REVISION = 4;
+  private static final int IS_NOTICE = 8;
 
   /** Enough for the milliseconds until the year 10000. */
   private static final int TIME_BYTES = 6;
@@ -68,13 +71,39 @@ public final class TopicEntry implements Trace.Carrier {
     opened = unreadable;
   }
 
-  /** An entry is a byte of flags, room for its time, its key, and then the message. */
-  static void encodeKey(@Nullable Key key, Codec codec, Output out) {
-    out.writeByte(HAS_TIME | (key != null ? HAS_KEY : 0));
+  /** An entry is a byte of flags, room for its time, its key, its revision, and the message. */
+  static void encodeFront(@Nullable Key key, @Nullable Revision revision, Codec codec, Output out) {
+    int ofRevision = revision == null ? 0 : HAS_REVISION | (revision.isNotice() ? IS_NOTICE : 0);
+    out.writeByte(HAS_TIME | (key != null ? HAS_KEY : 0) | ofRevision);
     out.writeByte(0).writeByte(0).writeInt(0);
     if (key != null) {
       codec.encodeBriefly(key, out);
     }
+    if (revision != null) {
+      codec.encodeBriefly(revision, out);
+    }
+  }
+
+  /** A whole entry, for a message that is encoded already. */
+  public static Bytes encode(
+      @Nullable Key key, long millis, Revision revision, Bytes message, Codec codec) {
+    var out = new Output();
+    encodeFront(key, revision, codec, out);
+    out.write(message);
+    setTime(out.array(), 0, millis);
+    return Bytes.copyOf(out.array(), 0, out.size());
+  }
+
+  /** See {@link Revision#isNotice}. It decodes nothing. */
+  public static boolean isNotice(LogRecord record) {
+    return record.payload().length() > 0 && (record.payload().asBuffer().get(0) & IS_NOTICE) != 0;
+  }
+
+  /** The same for this one. */
+  public boolean isNotice() {
+    return encoded instanceof byte[] bytes
+        ? bytes.length > 0 && (bytes[0] & IS_NOTICE) != 0
+        : opened instanceof Event.Published<Object> published && published.isNotice();
   }
 
   /** Fills in the time of the entry that begins at {@code from}. */
@@ -141,9 +170,10 @@ public final class TopicEntry implements Trace.Carrier {
         millis = millis << Byte.SIZE | (in.readByte() & 0xff);
       }
       Key key = (flags & HAS_KEY) != 0 ? codec.decode(in, Key.class) : null;
+      Revision revision = (flags & HAS_REVISION) != 0 ? codec.decode(in, Revision.class) : null;
       Object message = codec.decode(in, type);
       trace = in.remaining() > 0 ? codec.decode(in, Trace.class) : null;
-      return new Event.Published<>(topic, position, key, message, millis);
+      return new Event.Published<>(topic, position, key, message, millis, revision);
     } catch (DecodeException failure) {
       LOG.warn(
           "The subscribers of topic '{}' on this node get a gap at {}: {}. Deploy a new type everywhere before you publish it",

@@ -1,0 +1,49 @@
+package dev.troupe.topics;
+
+import java.util.Collection;
+
+/**
+ * Changes what a durable topic has published; see {@link Publisher#reviser}. Use it inside its
+ * entity's handlers. It carries out one request at a time, and sends each its receipt.
+ *
+ * <p>Each change publishes a {@linkplain Revision notice}. Once that is accepted, no history,
+ * summary or export that begins later has the earlier form, and the disks wipe it. A subscriber
+ * that is catching up may still get it, and then gets the notice too.
+ *
+ * @param <E> the type of the topic's messages
+ */
+public interface Reviser<E> {
+  /** The most messages that one request may withdraw. */
+  int MAX_WITHDRAWN = 100;
+
+  /** The topic has no such message: it has expired, was withdrawn, or never was one. */
+  Receipt.Rejected GONE = new Receipt.Rejected("gone");
+
+  /**
+   * Gives the message at an offset a new form. The ticket's key tells a retry, as for {@link
+   * Publisher#publish(Object, Ticket)}.
+   *
+   * @throws dev.troupe.process.InvalidMessageException if it cannot be encoded, or is too large
+   */
+  void replace(long offset, E message, Ticket ticket);
+
+  /**
+   * Removes messages with all their forms. The offset of a replacement stands for its message. The
+   * receipt is {@link #GONE} only if all of them are. A full disk does not refuse it.
+   *
+   * @throws IllegalArgumentException for more than {@link #MAX_WITHDRAWN}
+   */
+  void withdraw(Collection<Long> offsets, Ticket ticket);
+
+  /**
+   * Removes all messages so far, also those that are not exported yet. Whoever lacks some gets a
+   * {@link Event.Gap}. A full disk does not refuse it.
+   */
+  void clear(Ticket ticket);
+
+  /**
+   * Gives the topic limits in place of its kind's. It publishes nothing, so the receipt has the
+   * position of an earlier message.
+   */
+  void keep(OwnLimits limits, Ticket ticket);
+}

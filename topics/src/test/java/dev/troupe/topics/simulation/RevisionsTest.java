@@ -1,0 +1,264 @@
+package dev.troupe.topics.simulation;
+
+import static dev.troupe.topics.simulation.RevisedCluster.TO_SETTLE;
+import static dev.troupe.topics.simulation.RevisedCluster.offsetIn;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.Network;
+import dev.troupe.log.simulation.LogDisk;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Key;
+import dev.troupe.topics.OwnLimits;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Reviser;
+import dev.troupe.topics.Summary;
+import dev.troupe.topics.simulation.RevisedCluster.Clear;
+import dev.troupe.topics.simulation.RevisedCluster.Keep;
+import dev.troupe.topics.simulation.RevisedCluster.Replace;
+import dev.troupe.topics.simulation.RevisedCluster.Say;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Messages that are replaced, withdrawn or cleared, and a topic's own limits. */
+class RevisionsTest {
+  private static final Duration KEPT = ofSeconds(150);
+
+  private final RevisedCluster nodes = new RevisedCluster(1, KEPT);
+
+  @Test
+  void aReplacedMessageKeepsItsPlaceTimeAndKeyAndOnlyItsLastFormIsLeft() {
+    nodes.say("first-form");
+    nodes.say("other");
+    Event.Published<String> before = scan().getFirst();
+
+    nodes.ask(null, ticket -> new Replace(1, "second-form", ticket));
+    nodes.ask(null, ticket -> new Replace(1, "third-form", ticket));
+
+    assertThat(nodes.history())
+        .containsExactly("third-form by 4", "other", "gone []", "1 is third-form");
+    assertThat(scan().getFirst().timeMillis()).isEqualTo(before.timeMillis());
+    assertThat(scan().getFirst().key()).isEqualTo(before.key());
+    assertThat(scan()).map(Event.Published::timeMillis).isSorted();
+    nodes.simulation.runFor(TO_SETTLE);
+    assertThat(nodes.onDisks()).contains("third-form").doesNotContain("second-form");
+  }
+
+  @Test
+  void requestsThatComeTogetherLeaveNoFormBehind() {
+    nodes.say("said");
+    var receipts =
+        IntStream.range(0, 5)
+            .mapToObj(
+                it -> nodes.topic(0).submit(null, ticket -> new Replace(1, "form-" + it, ticket)))
+            .toList();
+    receipts.forEach(nodes.cluster::await);
+
+    nodes.withdraw(1L);
+
+    assertThat(nodes.history())
+        .hasSize(7)
+        .endsWith("gone [1]")
+        .allMatch(it -> it.startsWith("gone"));
+    nodes.simulation.runFor(TO_SETTLE);
+    assertThat(nodes.onDisks()).doesNotContain("form-", "said");
+  }
+
+  @Test
+  void aRetryBringsBackNeitherAMessageNorAnEarlierForm() {
+    nodes.say("said");
+    nodes.replace(1, "edited");
+    nodes.replace(1, "again");
+
+    assertThat(offsetIn(nodes.replace(1, "edited"))).isEqualTo(2);
+    assertThat(nodes.history().getFirst()).isEqualTo("again by 3");
+
+    nodes.withdraw(1L);
+    restartAll();
+
+    assertThat(nodes.say("said")).isEqualTo(1);
+    assertThat(nodes.replace(1, "late")).isEqualTo(Reviser.GONE);
+    assertThat(nodes.withdraw(1L, 4L, 5L, 0L, -1L)).isEqualTo(Reviser.GONE);
+    assertThat(nodes.history()).containsExactly("gone []", "gone []", "gone []", "gone [1]");
+  }
+
+  @Test
+  void summariesPassOverNoticesAndWithdrawnMessages() {
+    List.of("a", "b", "c", "d").forEach(nodes::say);
+    long time = nodes.retried(it -> nodes.kind(it).latestTimes(List.of("hall"))).get("hall");
+    nodes.simulation.runFor(ofSeconds(1));
+    IntStream.range(0, 12).forEach(it -> nodes.replace(3, "c" + it));
+    nodes.withdraw(1L, 4L);
+
+    assertThat(summary(null)).isEqualTo("2 c11");
+    assertThat(summary(2L)).isEqualTo("1 c11");
+    assertThat(summary(3L)).isEqualTo("0 c11");
+    assertThat(nodes.retried(it -> nodes.kind(it).latestTimes(List.of("hall"))).get("hall"))
+        .isEqualTo(time);
+
+    nodes.say("e");
+    assertThat(summary(2L)).isEqualTo("2 e");
+
+    nodes.ask(null, Clear::new);
+    assertThat(summary(null)).isEqualTo("0 none");
+  }
+
+  @Test
+  void aClearedTopicKeepsNothingButStillKnowsARetry() {
+    nodes.say("secret-1");
+    nodes.replace(1, "secret-2");
+
+    nodes.ask(null, Clear::new);
+    nodes.say("later");
+    restartAll();
+
+    assertThat(nodes.say("secret-1")).isEqualTo(1);
+    assertThat(nodes.history()).containsExactly("all gone", "later");
+    nodes.simulation.runFor(TO_SETTLE);
+    assertThat(nodes.onDisks()).contains("later").doesNotContain("secret");
+  }
+
+  @Test
+  void aHomeThatWasDownNeitherShowsNorKeepsWhatWasWithdrawn() {
+    nodes.say("secret");
+    nodes.say("kept");
+    Machine home = nodes.seats().getFirst();
+    home.kill();
+    nodes.withdraw(1L);
+
+    nodes.start(home);
+    nodes.cluster.nodes.awaitReady();
+
+    assertThat(nodes.cluster.await(nodes.topic(home.index()).scan(0, 1000)).messages())
+        .map(RevisedCluster::brief)
+        .containsExactly("gone []", "kept", "gone [1]");
+    nodes.simulation.runFor(TO_SETTLE);
+    assertThat(nodes.onDisks()).doesNotContain("secret");
+  }
+
+  @Test
+  void aHomeThatWasCutOffDoesNotAnswerBeforeItHasCaughtUp() {
+    nodes.say("secret");
+    nodes.say("kept");
+    Machine home = nodes.seats().getFirst();
+    Network.Damage cut = nodes.simulation.network().isolate(home);
+    nodes.simulation.runFor(ofSeconds(10));
+    nodes.withdraw(1L);
+    cut.heal();
+
+    for (int look = 0; look < 50; look++) {
+      var page = nodes.topic(home.index()).scan(0, 1000);
+      nodes.simulation.runFor(ofSeconds(1).dividedBy(10));
+      nodes.simulation.then(
+          page.exceptionally(_ -> null),
+          it -> assertThat(String.valueOf(it)).doesNotContain("secret"));
+    }
+    nodes.simulation.runFor(TO_SETTLE);
+    assertThat(nodes.onDisks()).doesNotContain("secret");
+  }
+
+  @Test
+  void aSpareThatHasMergedAndIsThenCutOffLosesItsCopyToo() {
+    nodes.say("before");
+    nodes.say("secret");
+    keep(new OwnLimits(ofMinutes(30), null));
+    nodes.say("secret too");
+    Machine spare = nodes.seats().get(3);
+    spare.kill();
+    nodes.start(spare);
+    nodes.simulation.runFor(ofSeconds(20));
+    assertThat(LogDisk.of(spare).records()).isNotEmpty();
+
+    Network.Damage cut = nodes.simulation.network().isolate(spare);
+    nodes.withdraw(2L, 3L);
+    nodes.simulation.runFor(TO_SETTLE);
+    cut.heal();
+
+    nodes.simulation.runFor(TO_SETTLE);
+    assertThat(nodes.onDisks()).contains("before").doesNotContain("secret");
+  }
+
+  @Test
+  void fullDisksTakeWhatFreesRoom() {
+    nodes.say("said");
+    nodes.simulation.machines().forEach(it -> LogDisk.of(it).setNearlyFull(true));
+    nodes.simulation.runFor(ofSeconds(3));
+
+    assertThat(nodes.cluster.await(nodes.topic(0).submit(null, ticket -> new Say("more", ticket))))
+        .isInstanceOf(Receipt.Overloaded.class);
+    assertThat(nodes.withdraw(1L)).isInstanceOf(Receipt.Accepted.class);
+    assertThat(nodes.ask(null, Clear::new)).isInstanceOf(Receipt.Accepted.class);
+  }
+
+  @Test
+  void anAgeOfItsOwnHoldsBothWaysAndAcrossRestarts() {
+    var longer = new OwnLimits(ofMinutes(30), null);
+    nodes.say("old");
+    keep(longer);
+    restartAll();
+    nodes.simulation.runFor(KEPT.plusSeconds(30));
+    OwnLimits found = nodes.retried(it -> nodes.topic(it).ownLimits());
+    assertThat(found).isEqualTo(longer);
+    assertThat(nodes.history()).containsExactly("old");
+
+    nodes.ask(null, ticket -> new Say("new", ticket));
+    keep(new OwnLimits(ofSeconds(100), null));
+    nodes.simulation.runFor(TO_SETTLE);
+    assertThat(nodes.history()).containsExactly("new");
+
+    keep(OwnLimits.NONE);
+    nodes.simulation.runFor(ofSeconds(45));
+    assertThat(nodes.history()).containsExactly("new");
+  }
+
+  @Test
+  void aSizeOfItsOwnDropsTheOldest() {
+    keep(new OwnLimits(null, 4096L));
+    IntStream.range(0, 20).forEach(it -> nodes.ask(null, t -> new Say(it + " ".repeat(1000), t)));
+
+    nodes.simulation.runFor(TO_SETTLE);
+
+    assertThat(nodes.history()).map(String::strip).hasSizeBetween(4, 6).endsWith("19");
+  }
+
+  @Test
+  void theTopicsOfAKindAreListedByShard() {
+    nodes.say("said");
+    nodes.cluster.await(
+        nodes.kind(0).get("other").submit(new Key("a", "b"), it -> new Say("", it)));
+
+    var all = new ArrayList<String>();
+    for (int shard = 0; shard < nodes.kind(1).shards(); shard++) {
+      all.addAll(nodes.cluster.await(nodes.kind(1).ids(shard)));
+    }
+
+    assertThat(all).containsExactlyInAnyOrder("hall", "other");
+  }
+
+  private void keep(OwnLimits limits) {
+    assertThat(nodes.ask(null, it -> new Keep(limits, it))).isInstanceOf(Receipt.Accepted.class);
+  }
+
+  private void restartAll() {
+    nodes.simulation.machines().forEach(Machine::crash);
+    nodes.simulation.machines().forEach(nodes::start);
+    nodes.cluster.nodes.awaitReady();
+  }
+
+  private List<Event.Published<String>> scan() {
+    return nodes.retried(it -> nodes.topic(it).scan(0, 100_000)).messages();
+  }
+
+  private String summary(@Nullable Long read) {
+    Position mark = read == null ? null : new Position(0, read);
+    Summary<String> found = nodes.retried(it -> nodes.topic(it).summary(mark, null));
+    return found.unread() + " " + (found.last() == null ? "none" : found.last().message());
+  }
+}
