@@ -96,7 +96,35 @@ export class Tidewire {
   async post(room, draft) {
     const fields = typeof draft === "string" ? {text: draft} : draft;
     const request = {...fields, key: fields.key ?? randomKey(), type: "post", room};
-    const post = new OpenPost(room, request.key, request.key === fields.key, this.#positions);
+    return this.#publish(request, request.key === fields.key);
+  }
+
+  /**
+   * Replaces a post's text and data, once. It keeps its order with the room's other requests.
+   * @param {string} room
+   * @param {number} number The post's.
+   * @param {string | Omit<Draft<Data>, "key">} draft
+   */
+  async edit(room, number, draft) {
+    const fields = typeof draft === "string" ? {text: draft} : draft;
+    return this.#publish({...fields, key: randomKey(), type: "edit", room, number}, false);
+  }
+
+  /**
+   * Deletes a post. It also resolves if that was deleted already.
+   * @param {string} room
+   * @param {number} number The post's.
+   */
+  async delete(room, number) {
+    await this.#requests.inTurn({type: "delete", room, number});
+  }
+
+  /**
+   * @param {{room: string, key: string} & Record<string, unknown>} request
+   * @param {boolean} isOwnKey
+   */
+  async #publish(request, isOwnKey) {
+    const post = new OpenPost(request.room, request.key, isOwnKey, this.#positions);
     this.#openPosts.add(post);
     try {
       return /** @type {Accepted} */ (await this.#requests.inTurn(request, post));

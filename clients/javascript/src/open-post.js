@@ -5,7 +5,7 @@
 const NOWHERE = "0000000000000000-0";
 
 /**
- * A post that has no answer yet. Each try brings a position up to which the client has read the room
+ * A post or an edit that has no answer yet. Each try brings a position up to which the client has read the room
  * without meeting it, so the room need only remember the keys after that.
  */
 export class OpenPost {
@@ -63,12 +63,14 @@ export class OpenPost {
    * Comes before the positions advance.
    * @param {Message} notice
    */
-  onNotice({type, room, author, key, number, position, lost}) {
+  onNotice({type, room, author, key, number, position, lost, posts}) {
     if (type === "signed_in") this.#isCatchingUp = true;
     if (room !== this.#room) return;
     if (type === "live") this.#isCatchingUp = false;
-    if (lost || type === "left") this.#beforeHole ??= this.#positions.of(room) ?? NOWHERE;
-    if (type === "post" && key === this.#key && author === this.#positions.user)
-      this.accepted = {number, position, repeat: true};
+    // An empty place may have been that of an earlier try.
+    if (lost || type === "left" || posts?.length === 0)
+      this.#beforeHole ??= this.#positions.of(room) ?? NOWHERE;
+    const isOwn = type === "post" ? author === this.#positions.user : type === "edited" && !this.#isOwnKey;
+    if (isOwn && key === this.#key) this.accepted = {number, position, repeat: true};
   }
 }

@@ -52,6 +52,16 @@ export interface Post<Data = Json> {
   text: string;
   data?: Data;
   key?: string;
+  /** The time of its last edit. */
+  edited?: number;
+}
+
+/** The place of an edit, a deletion or an erasure in its room's order. */
+export interface Place {
+  room: string;
+  number: number;
+  position: string;
+  time: number;
 }
 
 export interface Accepted {
@@ -83,11 +93,11 @@ export interface Conversation<Data = Json> {
   room: string;
   /** How many of the posts that the room keeps follow both the user's mark and its join. */
   unread: number;
-  /** That of the room's last post, if it has had one. */
+  /** That of the room's last post, even if that is gone. */
   time?: number;
   /** The position of the user's mark. */
   read?: string;
-  /** Missing if that post has expired, or the user may not read it. */
+  /** The last that is not deleted. Missing if the room keeps none that the user may read. */
   last?: Post<Data>;
 }
 
@@ -122,6 +132,12 @@ export interface Events<Data = Json> {
   /** The client has caught up with this room. */
   live: {room: string; position: string};
   post: Post<Data> & {room: string};
+  /** The post whose number is `post` now has this text and data. */
+  edited: Place & {post: number; author: string; text: string; data?: Data};
+  /** The posts with these numbers are gone. With none, it holds the place of something that is. */
+  deleted: Place & {posts: number[]};
+  /** All the room's earlier posts are gone. */
+  erased: Place;
   /** The room is out of reach until its next `live`. If `lost`, posts may be missing here for good. */
   gap: {room: string; reason: string; lost: boolean};
   /** Every room is out of reach until its next `live`. Nothing is lost so far. */
@@ -159,6 +175,7 @@ export interface Message {
   cursor?: string;
   durable?: boolean;
   number?: number;
+  posts?: unknown[];
   rejoined?: string;
   retry_after_ms?: number;
 }

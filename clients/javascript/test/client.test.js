@@ -294,7 +294,9 @@ test("it is not sent again once the client has read it", async context => {
   assert.equal(positions().length, tries);
 });
 
-for (const hole of [lostGap(9), {type: "left", room: "hall", rejoined: at(9)}])
+const emptyPlace = offset => ({type: "deleted", room: "hall", position: at(offset), posts: []});
+
+for (const hole of [lostGap(9), emptyPlace(9), {type: "left", room: "hall", rejoined: at(9)}])
   for (const draft of ["a", {text: "a", key: "mine"}])
     test(`it is given up if it may lie in a ${hole.type}: ${JSON.stringify(draft)}`, async context => {
       const {stage, result, positions} = await postAndLoseTheAnswer(context, draft, true);
@@ -306,6 +308,54 @@ for (const hole of [lostGap(9), {type: "left", room: "hall", rejoined: at(9)}])
       assert.equal(positions().at(-1), at(5));
       assert.ok(positions().slice(1).every(Boolean));
     });
+
+test("edits, deletions and erasures are told, and move the position", async context => {
+  const stage = new Stage(context);
+  await settle();
+  const place = number => ({room: "hall", number, position: at(number), time: 1000 + number});
+  const notices = [
+    {type: "post", ...place(6), author: "bob", text: "new", edited: 1007},
+    {type: "edited", ...place(7), post: 6, author: "bob", text: "new", data: {n: 1}},
+    {type: "deleted", ...place(8), posts: [3, 6]},
+    {type: "erased", ...place(9)},
+  ];
+  stage.tell(live(5), ...notices);
+  stage.drop();
+  await stage.pass(300);
+
+  assert.deepEqual(stage.events.slice(0, 4), notices);
+  assert.deepEqual(stage.sentOf("sign_in").at(-1).positions, {hall: at(9)});
+});
+
+test("an edit is tried with one key until it is read, and later requests wait for it", async context => {
+  const stage = new Stage(context);
+  stage.answer = ({type}) => (type === "edit" ? {type: "unconfirmed", reason: "timeout"} : {type: "done"});
+  await settle();
+  stage.tell(live(5));
+  const edited = stage.chat.edit("hall", 3, {text: "new", data: [1]});
+  const deleted = outcome(stage.chat.delete("hall", 3));
+  await stage.pass(1000);
+
+  const [first, second] = stage.sentOf("edit");
+  assert.deepEqual([first.number, first.text, first.data, first.after], [3, "new", [1], at(5)]);
+  assert.equal(second.key, first.key);
+  assert.deepEqual(stage.sentOf("delete"), []);
+
+  stage.tell({
+    type: "edited",
+    room: "hall",
+    number: 6,
+    position: at(6),
+    post: 3,
+    author: "bob",
+    key: first.key,
+  });
+  await stage.pass(1000);
+
+  assert.deepEqual(await edited, {number: 6, position: at(6), repeat: true});
+  assert.equal(await deleted, "ok");
+  assert.equal(stage.sentOf("delete")[0].number, 3);
+});
 
 test("a post that has had no effect goes on from after a gap", async context => {
   const stage = new Stage(context);

@@ -51,6 +51,9 @@ export class Tidewire {
   leave = room => this.#request("leave", {room});
   post = (room, draft) =>
     this.#request("post", {room, ...(typeof draft === "string" ? {text: draft} : draft)});
+  edit = (room, number, draft) =>
+    this.#request("edit", {room, number, ...(typeof draft === "string" ? {text: draft} : draft)});
+  delete = (room, number) => this.#request("delete", {room, number});
   history = (room, page) => this.#request("history", {room, ...page});
   members = (room, page) => this.#request("members", {room, ...page});
   conversations = page => this.#request("conversations", page);

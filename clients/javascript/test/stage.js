@@ -35,7 +35,17 @@ export class Stage {
       return stage.#open(url);
     }
     this.chat = new Tidewire({url: "ws://a/chat", token: "jwt", WebSocket, ...options});
-    for (const type of ["post", "gap", "left", "stays_forgotten", "reconnecting", "closed"])
+    for (const type of [
+      "post",
+      "edited",
+      "deleted",
+      "erased",
+      "gap",
+      "left",
+      "stays_forgotten",
+      "reconnecting",
+      "closed",
+    ])
       this.chat.on(type, event => this.events.push({...event, type}));
     context.after(() => this.chat.close());
   }

@@ -18,6 +18,15 @@ public interface Listener {
   /** This is the room's next post. */
   default void onPost(Post post) {}
 
+  /** The author's post with the number {@code post} now has this text and data. */
+  default void onEdited(Place place, long post, String author, String text, @Nullable JsonElement data) {}
+
+  /** The posts with these numbers are gone. With none, it holds the place of something that is. */
+  default void onDeleted(Place place, List<Long> posts) {}
+
+  /** All the room's earlier posts are gone. */
+  default void onErased(Place place) {}
+
   /**
    * The room is out of reach until it is live. If {@code lost}, posts may be missing here for good.
    */

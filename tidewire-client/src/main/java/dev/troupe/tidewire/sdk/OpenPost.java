@@ -3,7 +3,7 @@ package dev.troupe.tidewire.sdk;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A post that has no answer yet. Each try brings a position up to which the client has read the
+ * A post or an edit that has no answer yet. Each try brings a position up to which the client has read the
  * room without meeting it, so the room need only remember the keys after that.
  */
 final class OpenPost {
@@ -64,12 +64,13 @@ final class OpenPost {
       return;
     }
     isCatchingUp &= !notice.is("live");
-    if (beforeHole == null && (notice.flag("lost") || notice.is("left"))) {
+    boolean mayHaveBeenATry = notice.is("deleted") && notice.texts("posts").isEmpty();
+    if (beforeHole == null && (notice.flag("lost") || notice.is("left") || mayHaveBeenATry)) {
       beforeHole = reached();
     }
-    if (notice.is("post")
-        && key.equals(notice.optional("key"))
-        && positions.isUser(notice.text("author"))) {
+    boolean isOwn =
+        notice.is("post") ? positions.isUser(notice.text("author")) : notice.is("edited") && !isOwnKey;
+    if (isOwn && key.equals(notice.optional("key"))) {
       accepted =
           Message.typed("accepted")
               .put("number", notice.number("number"))

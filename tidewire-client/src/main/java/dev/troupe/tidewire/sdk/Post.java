@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param time milliseconds since 1970. It never goes back within a room
  * @param text empty if the post has only data
+ * @param edited the time of its last edit, or null if it has had none
  */
 public record Post(
     String room,
@@ -17,7 +18,8 @@ public record Post(
     String author,
     String text,
     @Nullable JsonElement data,
-    @Nullable String key) {
+    @Nullable String key,
+    @Nullable Long edited) {
   static Post of(Message it) {
     return new Post(
         it.room(),
@@ -27,6 +29,7 @@ public record Post(
         it.text("author"),
         it.text("text"),
         it.json().get("data"),
-        it.optional("key"));
+        it.optional("key"),
+ it.json().has("edited") ? Long.valueOf(it.number("edited")) : null);
   }
 }

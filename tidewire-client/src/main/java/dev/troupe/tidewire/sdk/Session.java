@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.sdk;
 
+import com.google.gson.JsonElement;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -155,6 +156,11 @@ final class Session {
       case "signed_in" -> listener.onSignedIn(it.text("user"), it.text("node"), it.texts("rooms"));
       case "live" -> listener.onLive(it.room(), it.text("position"));
       case "post" -> listener.onPost(Post.of(it));
+      case "edited" ->
+          listener.onEdited(
+              Place.of(it), it.number("post"), it.text("author"), it.text("text"), it.json().get("data"));
+      case "deleted" -> listener.onDeleted(Place.of(it), it.items("posts", JsonElement::getAsLong));
+      case "erased" -> listener.onErased(Place.of(it));
       case "gap" -> listener.onGap(it.room(), it.reason(), it.flag("lost"));
       case "interrupted" -> listener.onInterrupted(it.reason());
       case "left" -> listener.onLeft(it.room(), it.optional("rejoined"));

@@ -54,14 +54,32 @@ public final class Tidewire implements AutoCloseable {
    * Posts once, however many tries that takes. A room's posts, joins and leaves keep their order.
    */
   public CompletableFuture<Accepted> post(String room, Draft draft) {
+    return publish(about("post", room), draft);
+  }
+
+  /**
+   * Replaces the text and data of the post with this number, once. It keeps its order with the room's
+   * other requests.
+   */
+  public CompletableFuture<Accepted> edit(
+      String room, long number, @Nullable String text, @Nullable JsonElement data) {
+    return publish(about("edit", room).put("number", number), new Draft(text, data, null));
+  }
+
+  /** Deletes the post with this number. It also succeeds if that was deleted already. */
+  public CompletableFuture<Void> delete(String room, long number) {
+    return done(() -> session.requests.inTurn(about("delete", room).put("number", number), null));
+  }
+
+  private CompletableFuture<Accepted> publish(Message begun, Draft draft) {
     String key = draft.key() != null ? draft.key() : UUID.randomUUID().toString();
     Message request =
-        about("post", room)
+        begun
             .put("text", draft.text())
             .put("data", draft.data())
             .put("key", key)
             .copy();
-    var post = new OpenPost(room, key, draft.key() != null, positions);
+    var post = new OpenPost(request.room(), key, draft.key() != null, positions);
     return call(
         () -> {
           session.openPosts.add(post);

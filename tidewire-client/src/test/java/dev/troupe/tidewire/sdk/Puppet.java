@@ -1,5 +1,7 @@
 package dev.troupe.tidewire.sdk;
 
+import java.util.List;
+import com.google.gson.JsonElement;
 import com.google.gson.Gson;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonParser;
@@ -126,6 +128,9 @@ final class Puppet implements Platform, Listener {
           chat.post(
               room,
               new Draft(order.optional("text"), order.json().get("data"), order.optional("key")));
+      case "edit" ->
+          chat.edit(room, order.number("number"), order.optional("text"), order.json().get("data"));
+      case "delete" -> chat.delete(room, order.number("number"));
       case "history" -> chat.history(room, order.optional("before"), limit);
       case "members" -> chat.members(room, order.optional("after"), limit);
       case "conversations" -> chat.conversations(order.optional("after"), limit);
@@ -213,6 +218,21 @@ final class Puppet implements Platform, Listener {
   @Override
   public void onPost(Post post) {
     emit("post", fieldsOf(post));
+  }
+
+  @Override
+  public void onEdited(Place place, long post, String author, String text, @Nullable JsonElement data) {
+    emit("edited", fieldsOf(place).put("post", post).put("author", author).put("text", text).put("data", data));
+  }
+
+  @Override
+  public void onDeleted(Place place, List<Long> posts) {
+    emit("deleted", fieldsOf(place).put("posts", GSON.toJsonTree(posts)));
+  }
+
+  @Override
+  public void onErased(Place place) {
+    emit("erased", fieldsOf(place));
   }
 
   @Override

@@ -165,7 +165,8 @@ class RealServersTest {
                 "ada",
                 "<b>",
                 data,
-                "first"));
+                "first",
+                null));
     assertThat(String.valueOf(post.data())).isEqualTo(data.toString());
     assertThat(bob.conversations(null, 10).join())
         .isEqualTo(

@@ -98,6 +98,13 @@ class DemoTest {
       browser.see(".chip", hostile);
       assertThat(browser.texts("u, img[src=x]")).isEmpty();
 
+      say(browser, "a tpyo");
+      browser.click(".post .edit");
+      browser.enter("#composer input", "<u>mended</u>");
+      browser.see(".post .edited", "<u>mended</u>");
+      browser.click(".post .delete");
+      await().until(() -> browser.texts(".post").size() == 1);
+
       browser.click("#leave");
       browser.see("#room-name", "#lobby");
       browser.see(".post", "");

@@ -11,7 +11,7 @@ const REFRESH_MILLIS = 2000;
 const TYPING_EVERY_MILLIS = 2000;
 const PIXELS_LOADED_AHEAD = 300;
 const HOPELESS = ["invalid", "forbidden", "too_many_rooms", "too_fast", "closed"];
-const REFUSALS = {overloaded: "the room is too busy", too_fast: "you are sending too fast"};
+const REFUSALS = {no_such_post: "that post is gone", overloaded: "the room is too busy", too_fast: "you are sending too fast"};
 
 const draw = below => Math.floor(Math.random() * below);
 const me = (sessionStorage.user ??= `${CREATURES[draw(CREATURES.length)]}-${10 + draw(90)}`);
@@ -25,6 +25,8 @@ let suggested = [];
 let signedIn = false;
 let shown;
 let typedAt = -Infinity;
+/** The room and the number of the post that the composer edits. */
+let editing = null;
 
 const cluster = new Cluster(showHeader);
 const chat = new Tidewire({
@@ -61,6 +63,12 @@ const notices = {
     enter(post.room).post(post);
     cluster.showPost(post.room);
   },
+  edited: edit => enter(edit.room).edit(edit),
+  deleted({room, posts}) {
+    enter(room).delete(posts);
+    if (posts.length) countUnread();
+  },
+  erased: ({room}) => enter(room).erase(),
   gap: ({room, lost, reason}) => enter(room).suspend("This room was out of reach.", lost && reason),
   interrupted: () => signOut("Your user’s process was out of reach."),
   reconnecting() {
@@ -89,7 +97,7 @@ function signOut(why) {
 
 function enter(name) {
   if (!rooms.has(name)) {
-    rooms.set(name, new Room(name, () => choose(name)));
+    rooms.set(name, new Room(name, () => choose(name), post => toolsFor(name, post)));
     const rank = room => (suggested.includes(room) ? suggested.indexOf(room) : suggested.length);
     const names = [...rooms.keys()].sort((one, other) => rank(one) - rank(other) || one.localeCompare(other));
     find("#rooms").replaceChildren(...names.map(each => rooms.get(each).entry));
@@ -99,6 +107,7 @@ function enter(name) {
 
 function choose(name) {
   sessionStorage.room = chosenName = name;
+  edit(null);
   refresh();
   show();
   find("#composer input").focus();
@@ -211,10 +220,27 @@ function showPeople(members) {
   find("#people").replaceChildren(...online.map(user => entry(user, "online")), ...offline.map(user => entry(user, presence.get(user) === null ? "unknown" : "offline")));
 }
 
-async function post(room, text) {
+function toolsFor(name, {author, number}) {
+  if (author !== me) return [];
+  const room = rooms.get(name);
+  const tool = (label, onclick) => Object.assign(element("button", label.toLowerCase(), label), {onclick});
+  const remove = () => chat.delete(name, number).catch(() => room.note("The deletion was not confirmed. Try again in a moment.", "warning"));
+  return [element("span", "tools", tool("Edit", () => edit({room, number})), tool("Delete", remove))];
+}
+
+function edit(target) {
+  const input = find("#composer input");
+  if (target || editing) input.value = target?.room.textOf(target.number) ?? "";
+  editing = target;
+  find("#composer button").textContent = target ? "Save" : "Send";
+  if (target) input.focus();
+}
+
+/** With a number, it edits that post. */
+async function post(room, text, number) {
   const sent = room.sending(text);
   try {
-    await chat.post(room.name, text);
+    await (number === undefined ? chat.post(room.name, text) : chat.edit(room.name, number, text));
   } catch ({reason, mayTakeEffect}) {
     const fate = mayTakeEffect ? "This may or may not have been posted" : `Not posted, since ${REFUSALS[reason] ?? "the room is out of reach"}`;
     room.note(`${fate}: “${text}”`, "warning");
@@ -235,10 +261,12 @@ const asName = text => text.replace(/\p{Cc}/gu, " ");
 
 onSubmit("#composer", (text, input) => {
   input.value = "";
-  find("#log").scrollTop = 0;
+  if (!editing) find("#log").scrollTop = 0;
   typedAt = -Infinity;
-  post(chosen(), text);
+  post(editing?.room ?? chosen(), text, editing?.number);
+  edit(null);
 });
+find("#composer input").onkeydown = ({key}) => key === "Escape" && edit(null);
 onSubmit("#join", (text, input) => {
   const name = asName(text).replace(/^#(?=.)/, "");
   input.value = "";

@@ -5,10 +5,14 @@ const MOST_LINES = 300;
 const TYPING_MILLIS = 4000;
 const LOSSES = {new_epoch: "It has started afresh, so its last posts before that may be missing.", other: "Some posts may be missing here."};
 
-function lineOf({author, text, position, time}, lastAuthor) {
+const textOf = ({text, edited}) => element("p", edited ? "edited" : "", text);
+
+/** `tools` gives the buttons for a post, if the user may change it. */
+function lineOf(post, lastAuthor, tools) {
+  const {author, number, position, time} = post;
   const heading = element("div", "clipped", element("b", "", author), timeOf(time, "short"));
-  const line = element("li", author === lastAuthor ? "post more" : "post", avatar(author), heading, element("p", "", text));
-  line.dataset.position = position;
+  const line = element("li", author === lastAuthor ? "post more" : "post", avatar(author), heading, textOf(post), ...tools(post));
+  Object.assign(line.dataset, {number, position});
   return line;
 }
 
@@ -36,8 +40,10 @@ export class Room {
   /** The timer that ends each user's typing. */
   #typists = new Map();
   #badge = element("span", "unread");
+  #tools;
 
-  constructor(name, onChoose) {
+  constructor(name, onChoose, tools) {
+    this.#tools = tools;
     this.name = name;
     this.button = tinted(element("button", "", element("span", "clipped", name), this.#badge), name);
     this.button.onclick = onChoose;
@@ -47,12 +53,37 @@ export class Room {
 
   post(post) {
     if (post.number <= this.#lastNumber) return; // It has come with the history.
-    this.#add(lineOf(post, this.#lastAuthor));
+    this.#add(lineOf(post, this.#lastAuthor, this.#tools));
     this.#typists.delete(post.author);
     this.#lastAuthor = post.author;
     this.#note(post);
     if (post.number > this.#counted.through) this.#counted.later.push(post.number);
     if (this.#replayed !== null) this.#replayed++;
+  }
+
+  edit({post, text}) {
+    this.#lineOf(post)?.querySelector("p").replaceWith(textOf({text, edited: true}));
+  }
+
+  delete(numbers) {
+    for (const line of numbers.map(number => this.#lineOf(number)).filter(Boolean)) {
+      if (!line.classList.contains("more")) line.nextElementSibling?.classList.remove("more");
+      if (!line.nextElementSibling) this.#lastAuthor = null;
+      line.remove();
+    }
+    this.#counted.later = this.#counted.later.filter(number => !numbers.includes(number));
+  }
+
+  erase() {
+    this.log.replaceChildren();
+    this.hasOlder = false;
+    this.#counted = {unread: 0, through: this.#counted.through, later: []};
+    this.note("This room’s posts were erased.");
+  }
+
+  /** The text of a post that is shown. */
+  textOf(number) {
+    return this.#lineOf(number)?.querySelector("p").textContent;
   }
 
   /** The position of the oldest post that is shown. */
@@ -61,7 +92,7 @@ export class Room {
   }
 
   prepend({posts, more}) {
-    this.log.prepend(...posts.map((post, index) => lineOf(post, posts[index - 1]?.author)));
+    this.log.prepend(...posts.map((post, index) => lineOf(post, posts[index - 1]?.author, this.#tools)));
     posts.forEach(post => this.#note(post));
     this.#lastNumber = Math.max(this.#lastNumber, ...posts.map(post => post.number));
     this.hasOlder = more;
@@ -142,6 +173,10 @@ export class Room {
     this.button.classList.toggle("away", !this.live);
     this.#badge.hidden = !unread;
     this.#badge.textContent = unread;
+  }
+
+  #lineOf(number) {
+    return this.log.querySelector(`[data-number="${number}"]`);
   }
 
   #note(post) {
