@@ -45,5 +45,5 @@ public interface Reviser<E> {
    * Gives the topic limits in place of its kind's. It publishes nothing, so the receipt has the
    * position of an earlier message.
    */
-  void keep(OwnLimits limits, Ticket ticket);
+  void keep(TopicLimits limits, Ticket ticket);
 }

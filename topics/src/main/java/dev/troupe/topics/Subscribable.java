@@ -71,13 +71,13 @@ public interface Subscribable<E> {
    *
    * @param enoughBytes the page ends soon after so many, and after half a MiB in any case
    */
-  CompletableFuture<Scan<E>> scan(long after, int enoughBytes);
+  CompletableFuture<ScanPage<E>> scan(long after, int enoughBytes);
 
   /**
    * What a durable topic was {@linkplain Reviser#keep told to keep}. It is read as a {@link
    * #summary} is, and may show a request that was unconfirmed and is yet to be undone.
    */
-  CompletableFuture<OwnLimits> ownLimits();
+  CompletableFuture<TopicLimits> ownLimits();
 
   /**
    * Asks the subscribing nodes who has a subscription or a feed just now. Nothing is stored for

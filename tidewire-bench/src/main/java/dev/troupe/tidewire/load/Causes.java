@@ -49,7 +49,8 @@ final class Causes {
             case NOT_IN_ROOM -> Answer.NOT_IN_ROOM;
             case TOO_LATE -> Answer.TOO_LATE;
             case UNAVAILABLE, BAD_NAME, TOO_MANY_ROOMS, FORBIDDEN -> Answer.UNAVAILABLE;
-            case INVALID_POSITION, TOO_MANY_MEMBERS, NOT_DURABLE -> Answer.UNAVAILABLE;
+            case INVALID_POSITION, TOO_MANY_MEMBERS, NOT_DURABLE, NO_SUCH_POST ->
+                Answer.UNAVAILABLE;
           };
     };
   }

@@ -19,7 +19,8 @@ public interface Listener {
   default void onPost(Post post) {}
 
   /** The author's post with the number {@code post} now has this text and data. */
-  default void onEdited(Place place, long post, String author, String text, @Nullable JsonElement data) {}
+  default void onEdited(
+      Place place, long post, String author, String text, @Nullable JsonElement data) {}
 
   /** The posts with these numbers are gone. With none, it holds the place of something that is. */
   default void onDeleted(Place place, List<Long> posts) {}

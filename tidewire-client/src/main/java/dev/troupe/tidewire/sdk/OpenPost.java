@@ -3,8 +3,8 @@ package dev.troupe.tidewire.sdk;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A post or an edit that has no answer yet. Each try brings a position up to which the client has read the
- * room without meeting it, so the room need only remember the keys after that.
+ * A post or an edit that has no answer yet. Each try brings a position up to which the client has
+ * read the room without meeting it, so the room need only remember the keys after that.
  */
 final class OpenPost {
   /** No room has this position, so a try that brings it publishes nothing. */
@@ -69,7 +69,9 @@ final class OpenPost {
       beforeHole = reached();
     }
     boolean isOwn =
-        notice.is("post") ? positions.isUser(notice.text("author")) : notice.is("edited") && !isOwnKey;
+        notice.is("post")
+            ? positions.isUser(notice.text("author"))
+            : notice.is("edited") && !isOwnKey;
     if (isOwn && key.equals(notice.optional("key"))) {
       accepted =
           Message.typed("accepted")

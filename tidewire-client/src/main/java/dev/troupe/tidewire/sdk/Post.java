@@ -30,6 +30,6 @@ public record Post(
         it.text("text"),
         it.json().get("data"),
         it.optional("key"),
- it.json().has("edited") ? Long.valueOf(it.number("edited")) : null);
+        it.json().has("edited") ? Long.valueOf(it.number("edited")) : null);
   }
 }

@@ -158,7 +158,11 @@ final class Session {
       case "post" -> listener.onPost(Post.of(it));
       case "edited" ->
           listener.onEdited(
-              Place.of(it), it.number("post"), it.text("author"), it.text("text"), it.json().get("data"));
+              Place.of(it),
+              it.number("post"),
+              it.text("author"),
+              it.text("text"),
+              it.json().get("data"));
       case "deleted" -> listener.onDeleted(Place.of(it), it.items("posts", JsonElement::getAsLong));
       case "erased" -> listener.onErased(Place.of(it));
       case "gap" -> listener.onGap(it.room(), it.reason(), it.flag("lost"));

@@ -58,8 +58,8 @@ public final class Tidewire implements AutoCloseable {
   }
 
   /**
-   * Replaces the text and data of the post with this number, once. It keeps its order with the room's
-   * other requests.
+   * Replaces the text and data of the post with this number, once. It keeps its order with the
+   * room's other requests.
    */
   public CompletableFuture<Accepted> edit(
       String room, long number, @Nullable String text, @Nullable JsonElement data) {
@@ -74,11 +74,7 @@ public final class Tidewire implements AutoCloseable {
   private CompletableFuture<Accepted> publish(Message begun, Draft draft) {
     String key = draft.key() != null ? draft.key() : UUID.randomUUID().toString();
     Message request =
-        begun
-            .put("text", draft.text())
-            .put("data", draft.data())
-            .put("key", key)
-            .copy();
+        begun.put("text", draft.text()).put("data", draft.data()).put("key", key).copy();
     var post = new OpenPost(request.room(), key, draft.key() != null, positions);
     return call(
         () -> {

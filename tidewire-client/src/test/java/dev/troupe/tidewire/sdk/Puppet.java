@@ -1,9 +1,8 @@
 package dev.troupe.tidewire.sdk;
 
-import java.util.List;
-import com.google.gson.JsonElement;
 import com.google.gson.Gson;
 import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
 import com.google.gson.JsonParser;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -221,8 +221,15 @@ final class Puppet implements Platform, Listener {
   }
 
   @Override
-  public void onEdited(Place place, long post, String author, String text, @Nullable JsonElement data) {
-    emit("edited", fieldsOf(place).put("post", post).put("author", author).put("text", text).put("data", data));
+  public void onEdited(
+      Place place, long post, String author, String text, @Nullable JsonElement data) {
+    emit(
+        "edited",
+        fieldsOf(place)
+            .put("post", post)
+            .put("author", author)
+            .put("text", text)
+            .put("data", data));
   }
 
   @Override

@@ -2,12 +2,12 @@ package dev.troupe.tidewire.chat;
 
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Key;
-import dev.troupe.topics.OwnLimits;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Reviser;
-import dev.troupe.topics.Scan;
+import dev.troupe.topics.ScanPage;
 import dev.troupe.topics.Ticket;
+import dev.troupe.topics.TopicLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -84,7 +84,7 @@ public final class Erasures {
             dropUnchecked(room, null);
             submit(room, Room.Erase::new);
           }
-          submit(room, ticket -> new Room.Keep(OwnLimits.NONE, ticket));
+          submit(room, ticket -> new Room.Keep(TopicLimits.NONE, ticket));
         });
   }
 
@@ -154,7 +154,7 @@ public final class Erasures {
     long after = 0;
     for (boolean more = true; more; ) {
       long from = after;
-      Scan<Post> page = retried(() -> chat.rooms().get(room).scan(from, PAGE_BYTES));
+      ScanPage<Post> page = retried(() -> chat.rooms().get(room).scan(from, PAGE_BYTES));
       for (Event.Published<Post> post : page.messages()) {
         after = post.position().offset();
         if (authors.contains(post.message().author())) {

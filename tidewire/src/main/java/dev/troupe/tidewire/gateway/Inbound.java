@@ -7,8 +7,8 @@ import dev.troupe.tidewire.chat.Cursor;
 import dev.troupe.tidewire.chat.Request;
 import dev.troupe.tidewire.conversation.Conversations;
 import dev.troupe.tidewire.conversation.Place;
-import dev.troupe.topics.OwnLimits;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.TopicLimits;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
@@ -272,10 +272,10 @@ final class Inbound {
     return Long.parseLong(text);
   }
 
-  OwnLimits limits() throws Invalid {
+  TopicLimits limits() throws Invalid {
     Long seconds = whole("seconds");
     try {
-      return new OwnLimits(seconds == null ? null : Duration.ofSeconds(seconds), whole("bytes"));
+      return new TopicLimits(seconds == null ? null : Duration.ofSeconds(seconds), whole("bytes"));
     } catch (IllegalArgumentException outOfRange) {
       throw new Invalid("'seconds' must be from 1 to 100 years, and 'bytes' at least 1024");
     }

@@ -8,7 +8,6 @@ import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Context;
 import dev.troupe.topics.Event.Published;
-import dev.troupe.topics.OwnLimits;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Reviser;
 import dev.troupe.topics.Revision;
@@ -16,6 +15,7 @@ import dev.troupe.topics.Revision.Replaced;
 import dev.troupe.topics.Revision.Replacement;
 import dev.troupe.topics.Revision.Withdrawal;
 import dev.troupe.topics.Ticket;
+import dev.troupe.topics.TopicLimits;
 import dev.troupe.topics.TopicUnavailableException;
 import dev.troupe.topics.wire.Frame;
 import dev.troupe.topics.wire.TopicEntry;
@@ -129,7 +129,7 @@ final class EntityReviser<E> implements Reviser<E> {
   }
 
   @Override
-  public void keep(OwnLimits limits, Ticket ticket) {
+  public void keep(TopicLimits limits, Ticket ticket) {
     long millis = limits.age() == null ? 0 : limits.age().toMillis();
     long bytes = limits.bytes() == null ? 0 : Math.min(limits.bytes(), KeptLimits.UNLIMITED);
     add(ticket, _ -> held.keep(millis, bytes), (head, _) -> publisher.accept(ticket, head));

@@ -11,15 +11,15 @@ import dev.troupe.topics.Feed;
 import dev.troupe.topics.From;
 import dev.troupe.topics.History;
 import dev.troupe.topics.Key;
-import dev.troupe.topics.OwnLimits;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
 import dev.troupe.topics.Receipt;
-import dev.troupe.topics.Scan;
+import dev.troupe.topics.ScanPage;
 import dev.troupe.topics.Subscribers;
 import dev.troupe.topics.Subscription;
 import dev.troupe.topics.Summary;
 import dev.troupe.topics.Topic;
+import dev.troupe.topics.TopicLimits;
 import dev.troupe.topics.Topics;
 import dev.troupe.topics.Update;
 import dev.troupe.topics.wire.Frame;
@@ -110,12 +110,12 @@ record PlainTopics<E>(
     }
 
     @Override
-    public CompletableFuture<Scan<E>> scan(long after, int enoughBytes) {
+    public CompletableFuture<ScanPage<E>> scan(long after, int enoughBytes) {
       return topic.scan(after, enoughBytes);
     }
 
     @Override
-    public CompletableFuture<OwnLimits> ownLimits() {
+    public CompletableFuture<TopicLimits> ownLimits() {
       return topic.ownLimits();
     }
 

@@ -9,10 +9,10 @@ import dev.troupe.log.runtime.LogRecord;
 import dev.troupe.log.runtime.Tip;
 import dev.troupe.process.WorkClass;
 import dev.troupe.topics.Event;
-import dev.troupe.topics.OwnLimits;
 import dev.troupe.topics.Position;
-import dev.troupe.topics.Scan;
+import dev.troupe.topics.ScanPage;
 import dev.troupe.topics.Summary;
+import dev.troupe.topics.TopicLimits;
 import dev.troupe.topics.TopicUnavailableException;
 import dev.troupe.topics.owner.OwnedKind;
 import dev.troupe.topics.wire.TopicEntry;
@@ -63,18 +63,18 @@ record Summaries(DurableKind<?> logs, Class<?> type, OwnedKind.Parts parts) {
     return onAWorker(logs.list(shard)).thenApply(all -> all.stream().map(Listed::id).toList());
   }
 
-  CompletableFuture<OwnLimits> limitsOf(String id) {
+  CompletableFuture<TopicLimits> limitsOf(String id) {
     return find(id)
-        .thenApply(found -> found.map(it -> limitsIn(it.furthest())).orElse(OwnLimits.NONE));
+        .thenApply(found -> found.map(it -> limitsIn(it.furthest())).orElse(TopicLimits.NONE));
   }
 
-  private static OwnLimits limitsIn(Tip tip) {
-    return new OwnLimits(
+  private static TopicLimits limitsIn(Tip tip) {
+    return new TopicLimits(
         tip.keptMillis() == 0 ? null : Duration.ofMillis(tip.keptMillis()),
         tip.keptBytes() == 0 ? null : tip.keptBytes());
   }
 
-  CompletableFuture<Scan<Object>> scan(
+  CompletableFuture<ScanPage<Object>> scan(
       String id, long after, int enoughBytes, Supplier<CompletableFuture<Position>> head) {
     return tipOf(id, head)
         .thenCompose(
@@ -82,14 +82,15 @@ record Summaries(DurableKind<?> logs, Class<?> type, OwnedKind.Parts parts) {
                 found
                     .filter(tip -> after < tip.last())
                     .map(tip -> scan(id, tip, Math.max(0, after), Math.max(1, enoughBytes)))
-                    .orElseGet(() -> completedFuture(new Scan<>(List.of(), false))));
+                    .orElseGet(() -> completedFuture(new ScanPage<>(List.of(), false))));
   }
 
-  private CompletableFuture<Scan<Object>> scan(String id, Tip tip, long after, int enoughBytes) {
+  private CompletableFuture<ScanPage<Object>> scan(
+      String id, Tip tip, long after, int enoughBytes) {
     return onAWorker(logs.read(id, tip, after, tip.last(), enoughBytes))
         .thenApply(
             page ->
-                new Scan<>(
+                new ScanPage<>(
                     page.all().stream().map(it -> mustOpen(id, tip, it)).toList(),
                     !page.all().isEmpty() && tip.beforeNext(page.last()) < tip.last()));
   }

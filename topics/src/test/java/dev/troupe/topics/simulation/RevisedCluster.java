@@ -14,12 +14,12 @@ import dev.troupe.topics.EntityTopic;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Key;
-import dev.troupe.topics.OwnLimits;
 import dev.troupe.topics.Publisher;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Reviser;
 import dev.troupe.topics.Revision;
 import dev.troupe.topics.Ticket;
+import dev.troupe.topics.TopicLimits;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +43,7 @@ final class RevisedCluster {
 
   record Clear(Ticket ticket) implements Request {}
 
-  record Keep(OwnLimits limits, Ticket ticket) implements Request {}
+  record Keep(TopicLimits limits, Ticket ticket) implements Request {}
 
   /** By then each seat has sealed its changes, and applied what they tell. */
   static final Duration TO_SETTLE = Duration.ofSeconds(75);

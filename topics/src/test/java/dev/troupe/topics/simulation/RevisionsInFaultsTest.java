@@ -9,7 +9,7 @@ import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Receipt;
-import dev.troupe.topics.Scan;
+import dev.troupe.topics.ScanPage;
 import dev.troupe.topics.simulation.RevisedCluster.Clear;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -91,7 +91,7 @@ class RevisionsInFaultsTest {
     var found = new TreeMap<Long, String>();
     for (long after = 0; ; ) {
       long from = after;
-      Scan<String> page = nodes.retried(it -> nodes.topic(it).scan(from, 2000));
+      ScanPage<String> page = nodes.retried(it -> nodes.topic(it).scan(from, 2000));
       for (Event.Published<String> event : page.messages()) {
         after = event.position().offset();
         if (!event.isNotice()) {

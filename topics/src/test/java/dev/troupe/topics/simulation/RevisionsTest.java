@@ -11,11 +11,11 @@ import dev.troupe.cluster.simulation.Network;
 import dev.troupe.log.simulation.LogDisk;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Key;
-import dev.troupe.topics.OwnLimits;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Reviser;
 import dev.troupe.topics.Summary;
+import dev.troupe.topics.TopicLimits;
 import dev.troupe.topics.simulation.RevisedCluster.Clear;
 import dev.troupe.topics.simulation.RevisedCluster.Keep;
 import dev.troupe.topics.simulation.RevisedCluster.Replace;
@@ -168,7 +168,7 @@ class RevisionsTest {
   void aSpareThatHasMergedAndIsThenCutOffLosesItsCopyToo() {
     nodes.say("before");
     nodes.say("secret");
-    keep(new OwnLimits(ofMinutes(30), null));
+    keep(new TopicLimits(ofMinutes(30), null));
     nodes.say("secret too");
     Machine spare = nodes.seats().get(3);
     spare.kill();
@@ -199,28 +199,28 @@ class RevisionsTest {
 
   @Test
   void anAgeOfItsOwnHoldsBothWaysAndAcrossRestarts() {
-    var longer = new OwnLimits(ofMinutes(30), null);
+    var longer = new TopicLimits(ofMinutes(30), null);
     nodes.say("old");
     keep(longer);
     restartAll();
     nodes.simulation.runFor(KEPT.plusSeconds(30));
-    OwnLimits found = nodes.retried(it -> nodes.topic(it).ownLimits());
+    TopicLimits found = nodes.retried(it -> nodes.topic(it).ownLimits());
     assertThat(found).isEqualTo(longer);
     assertThat(nodes.history()).containsExactly("old");
 
     nodes.ask(null, ticket -> new Say("new", ticket));
-    keep(new OwnLimits(ofSeconds(100), null));
+    keep(new TopicLimits(ofSeconds(100), null));
     nodes.simulation.runFor(TO_SETTLE);
     assertThat(nodes.history()).containsExactly("new");
 
-    keep(OwnLimits.NONE);
+    keep(TopicLimits.NONE);
     nodes.simulation.runFor(ofSeconds(45));
     assertThat(nodes.history()).containsExactly("new");
   }
 
   @Test
   void aSizeOfItsOwnDropsTheOldest() {
-    keep(new OwnLimits(null, 4096L));
+    keep(new TopicLimits(null, 4096L));
     IntStream.range(0, 20).forEach(it -> nodes.ask(null, t -> new Say(it + " ".repeat(1000), t)));
 
     nodes.simulation.runFor(TO_SETTLE);
@@ -242,7 +242,7 @@ class RevisionsTest {
     assertThat(all).containsExactlyInAnyOrder("hall", "other");
   }
 
-  private void keep(OwnLimits limits) {
+  private void keep(TopicLimits limits) {
     assertThat(nodes.ask(null, it -> new Keep(limits, it))).isInstanceOf(Receipt.Accepted.class);
   }
 

@@ -9,9 +9,9 @@ import java.util.List;
  * @param more whether later ones follow. If so, this page has at least one
  * @param <E> the type of the topic's messages
  */
-public record Scan<E>(List<Event.Published<E>> messages, boolean more) {
+public record ScanPage<E>(List<Event.Published<E>> messages, boolean more) {
   /** Makes the list immutable. */
-  public Scan {
+  public ScanPage {
     messages = List.copyOf(messages);
   }
 }

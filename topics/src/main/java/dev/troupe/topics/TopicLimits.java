@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
  * @param age null for that of its kind
  * @param bytes null for those of its kind
  */
-public record OwnLimits(@Nullable Duration age, @Nullable Long bytes) {
+public record TopicLimits(@Nullable Duration age, @Nullable Long bytes) {
   /** It keeps what its kind does. */
-  public static final OwnLimits NONE = new OwnLimits(null, null);
+  public static final TopicLimits NONE = new TopicLimits(null, null);
 
   /** Checks the limits, as for a kind. */
-  public OwnLimits {
+  public TopicLimits {
     if (age != null) {
       var _ = Durability.DEFAULT.withAge(age);
     }
