@@ -91,6 +91,7 @@ public record JsonProtocol(UnaryOperator<String> tokens) implements Protocol {
       case Request.Unwatch(var user) -> typed("unwatch").put("user", user);
       case Request.Signal _, Request.Listen _, Request.Unlisten _, Request.OfReading _ ->
           throw new IllegalArgumentException("No workload has signals or read marks");
+      case Request.OfAPost _ -> throw new IllegalArgumentException("No workload edits posts");
       case Request.Close _ -> throw new IllegalArgumentException("Close the socket instead");
     };
   }

@@ -37,6 +37,7 @@ public record Judgement(List<Verdict> verdicts, String summary) {
             disasters.judgeLongCuts(weather),
             new ChatCheck(history).judge(),
             new UnreadCheck(history).judge(),
+            new EditCheck().judge(history),
             new TopicCheck(history, circumstances, weather).judge(),
             new KeptCheck(history, circumstances).judge(),
             new JobCheck(history, circumstances).judge(),

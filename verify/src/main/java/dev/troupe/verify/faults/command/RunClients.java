@@ -2,6 +2,7 @@ package dev.troupe.verify.faults.command;
 
 import dev.troupe.verify.faults.history.Recorder;
 import dev.troupe.verify.faults.load.Chatter;
+import dev.troupe.verify.faults.load.Proofreader;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,11 +21,9 @@ final class RunClients implements Runnable {
   @Override
   public void run() {
     List<URI> gateways = nodes.stream().map(node -> URI.create("ws://" + node + "/chat")).toList();
-    Chatter.startAll(
-        gateways,
-        site.tokens(),
-        new Recorder(site.histories, "clients", site.clock()),
-        site.load());
+    var recorder = new Recorder(site.histories, "clients", site.clock());
+    Chatter.startAll(gateways, site.tokens(), recorder, site.load());
+    Proofreader.startAll(gateways, site.tokens(), recorder, site.load());
     new CompletableFuture<>().join();
   }
 }

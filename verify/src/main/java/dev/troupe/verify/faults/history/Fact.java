@@ -319,6 +319,22 @@ public sealed interface Fact {
   /** A user is about to mark a room as read through a post, which has this time. */
   record Marking(String user, String room, long number, long millis) implements Fact {}
 
+  /**
+   * A room's only writer is about to post, edit or delete, and tries until that is confirmed.
+   *
+   * @param texts those that stand afterwards, in order
+   */
+  record Correcting(String room, int step, String action, String texts) implements Fact {}
+
+  /** That step had its answer: {@code accepted} or {@code done}, unless something is wrong. */
+  record Corrected(String room, int step, String answer) implements Fact {}
+
+  /**
+   * What a reader made of such a room, from its {@code history} or from all its {@code notices}. A
+   * {@code conversation} shows only the number of texts and the last.
+   */
+  record Proofread(String room, String source, long askedAt, String texts) implements Fact {}
+
   /** That mark was answered with {@code done}. */
   record Marked(String user, String room, long number) implements Fact {}
 
