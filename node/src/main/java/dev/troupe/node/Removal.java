@@ -6,6 +6,7 @@ import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -18,12 +19,19 @@ final class Removal implements Handover, AutoCloseable {
 
   private final Handover state;
   private final boolean wasLeftInDoubt;
+  private final Optional<Long> leftWholeBy;
   private final Runnable replaced;
   private final Lifetime lifetime;
   private final CompletableFuture<Void> over = new CompletableFuture<>();
   private volatile boolean begun;
 
-  Removal(Handover state, boolean wasLeftInDoubt, Runnable replaced, Lifetime lifetime) {
+  Removal(
+      Handover state,
+      boolean wasLeftInDoubt,
+      Optional<Long> leftWholeBy,
+      Runnable replaced,
+      Lifetime lifetime) {
+    this.leftWholeBy = leftWholeBy;
     this.wasLeftInDoubt = wasLeftInDoubt;
     this.replaced = replaced;
     this.state = state;
@@ -49,6 +57,13 @@ final class Removal implements Handover, AutoCloseable {
   @Override
   public void onWholeDisk() {
     if (!wasLeftInDoubt) {
+      state.onWholeDisk();
+    }
+  }
+
+  @Override
+  public void onCrashOf(NodeId last) {
+    if (leftWholeBy.equals(Optional.of(last.incarnation()))) {
       state.onWholeDisk();
     }
   }

@@ -79,6 +79,7 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
   private Requests requests = Requests.NONE;
   private volatile boolean hasOldFolder;
   private boolean hasWholeDisk = true;
+  private Optional<NodeId> lastStart = Optional.empty();
   private boolean loaded;
   private long ticks;
 
@@ -402,10 +403,13 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
       Optional<NodeId> earlier = last != null ? Optional.of(last.id()) : predecessor;
       hasWholeDisk =
           earlier.isEmpty() || earlier.map(NodeId::incarnation).equals(platform.stopped());
+      lastStart = earlier;
     } else if (standing.published() == 0 && hasOldFolder) {
       handover.onOldFolder();
     } else if (standing.published() == 0 && hasWholeDisk) {
       handover.onWholeDisk();
+    } else if (standing.published() == 0) {
+      lastStart.ifPresent(handover::onCrashOf);
     }
   }
 

@@ -49,6 +49,9 @@ public interface Handover {
    */
   default void onWholeDisk() {}
 
+  /** In its place: the last start has crashed, and nothing is known against this disk. */
+  default void onCrashOf(NodeId last) {}
+
   /**
    * Before a member's first view: its data folder is empty, or older than its last start may have
    * left it, as far as the cluster remembers that start.

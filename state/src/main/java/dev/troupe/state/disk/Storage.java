@@ -28,6 +28,12 @@ public interface Storage {
     return true;
   }
 
+  /**
+   * That start is in no doubt about the contents, or with 0, none is. The next start may learn this
+   * even after a crash. It does not block.
+   */
+  default void vouch(long incarnation) {}
+
   /** What its file system has room for. At 0 or less, what can be refused should be. */
   default long freeBytes() {
     return Long.MAX_VALUE;

@@ -88,6 +88,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private final StatePeers peers;
   private final Reach reach;
   private final Holders holders;
+  private final Storage storage;
   private final StoreQueue queue;
   private final StateReplica replica;
   private final ChangeFeeds feeds;
@@ -146,6 +147,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     peers = new StatePeers(host.self());
     reach = new Reach(host);
     holders = new Holders(host, peers, copies);
+    this.storage = storage;
     queue = new StoreQueue(host, storage, copies > 1, new StoreListener());
     traffic = new RepairTraffic(host);
     catchUp = new CatchUp(host, peers, traffic, queue, new Salvage(host, storage, queue));
@@ -194,6 +196,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     @Override
     public void onSetAside(boolean isDamaged) {
       holders.onSetAside();
+      storage.vouch(0);
       if (isDamaged) {
         horizonReporter.onDamage();
       }
@@ -418,6 +421,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private void review() {
     View view = peers.view();
     catchUp.review();
+    storage.vouch(holders.vouchesForAll() ? peers.self().incarnation() : 0);
     custody = horizonReporter.review(retirements.wantsHorizon());
     if (view.number() > settledView && isSettled()) {
       settledView = view.number();

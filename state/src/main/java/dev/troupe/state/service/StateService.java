@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -110,6 +111,11 @@ public final class StateService implements AutoCloseable {
   /** See {@link RocksStorage#progressOf}. */
   public static long progressOf(Path folder) {
     return RocksStorage.progressOf(folder);
+  }
+
+  /** See {@link RocksStorage#leftWholeBy}. Ask before the store is opened. */
+  public static Optional<Long> leftWholeBy(Path folder) {
+    return RocksStorage.leftWholeBy(folder);
   }
 
   /** See {@link RocksStorage#isBehindItsMark}. */
