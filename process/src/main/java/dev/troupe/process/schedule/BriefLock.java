@@ -31,6 +31,22 @@ public final class BriefLock {
 
   /** Waits until the lock is free, and takes it. */
   public void lock() {
+    if (hasOverdueWaiter() || !tryLock()) {
+      Worker worker = Worker.current();
+      if (worker != null) {
+        worker.setAtBriefLock(true);
+      }
+      try {
+        awaitAndLock();
+      } finally {
+        if (worker != null) {
+          worker.setAtBriefLock(false);
+        }
+      }
+    }
+  }
+
+  private void awaitAndLock() {
     for (int tries = 0; hasOverdueWaiter() || !tryLock(); tries++) {
       if (tries == SPINS + NAPS_UNTIL_OVERDUE && OwnThreads.isCallerIndependent()) {
         lockFirst();

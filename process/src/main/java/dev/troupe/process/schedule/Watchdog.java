@@ -185,7 +185,9 @@ final class Watchdog {
   private boolean detachIfStuck(
       Worker worker, long step, int stuckTicks, boolean crawls, boolean mayAsk, Carriers carriers) {
     boolean blocked =
-        step % 2 == 1 && (worker.isParked() || (crawls && mayAsk && worker.waitsInNativeCode()));
+        step % 2 == 1
+            && !worker.isAtBriefLock()
+            && (worker.isParked() || (crawls && mayAsk && worker.waitsInNativeCode()));
     hasFoundOneBlocked |= blocked;
     if (blocked || stuckTicks >= TICKS_TO_CALL_IT_SPINNING) {
       if (worker.taskAt(step) instanceof Task slow) {

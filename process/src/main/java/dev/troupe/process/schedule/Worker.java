@@ -59,6 +59,8 @@ public final class Worker extends TaskThread {
   /** Since when it has run without a slot, moved on by the time that it has queued at gates. */
   private long aloneSince;
 
+  private volatile boolean isAtBriefLock;
+
   /** The first worker of a slot. */
   Worker(Scheduler scheduler, int slot) {
     this.scheduler = scheduler;
@@ -212,14 +214,32 @@ public final class Worker extends TaskThread {
     return state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING;
   }
 
+  /**
+   * The holder of a {@link BriefLock} keeps others waiting only while it lacks a core. A successor
+   * would soon wait there too, so such a wait counts as one for a core, and not as blocking.
+   */
+  void setAtBriefLock(boolean isWaiting) {
+    isAtBriefLock = isWaiting;
+  }
+
+  boolean isAtBriefLock() {
+    return isAtBriefLock;
+  }
+
   /** Whether it is in a wait that keeps its carrier. Asking means reading a file. */
   boolean waitsInNativeCode() {
     int id = carrier;
     return id != 0 && !LinuxThreads.isRunnable(id) && thread.getState() == Thread.State.RUNNABLE;
   }
 
-  /** The CPU time of its carrier, or 0 if it has none or that cannot be known. */
+  /**
+   * The CPU time of its carrier, or 0 if it has none or that cannot be known. It stands still at a
+   * {@link BriefLock}.
+   */
   long cpuNanos() {
+    if (isAtBriefLock) {
+      return -1;
+    }
     int id = carrier;
     return id != 0 && thread.getState() == Thread.State.RUNNABLE ? LinuxThreads.cpuNanosOf(id) : 0;
   }
