@@ -71,14 +71,14 @@ sealed class RemotePid<M> extends AnyPid<M> {
 
   @Override
   public void deliverFrom(long sender, M message, int bytes) {
-    Envelope.ofThread().send(this, sender, message);
+    Envelope.ofThread().send(this, sender, message, bytes);
   }
 
   @Override
-  public boolean entrust(String name, Object message, Porter.Outcome outcome) {
+  public boolean entrust(String name, Object message, int bytes, Porter.Outcome outcome) {
     return session() instanceof Session open
         && !open.throttle.isCongested()
-        && Envelope.ofThread().entrust(open, name, message, outcome);
+        && Envelope.ofThread().entrust(open, name, message, bytes, outcome);
   }
 
   @Override
@@ -124,7 +124,7 @@ sealed class RemotePid<M> extends AnyPid<M> {
 
   @Override
   public void deliverAll(long sender, List<AnyPid<M>> receivers, M message, int bytes) {
-    Envelope.ofThread().sendAll(receivers, sender, message);
+    Envelope.ofThread().sendAll(receivers, sender, message, bytes);
   }
 
   @Override

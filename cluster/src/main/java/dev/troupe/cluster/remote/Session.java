@@ -35,6 +35,9 @@ final class Session implements Receiver, HeldFrames.Owner {
   /** The network's thread decodes a message of this size in well under a millisecond. */
   private static final int DECODED_AT_ONCE_BYTES = 32 << 10;
 
+  /** A heavier message may have shared parts, which its copy here has not. */
+  private static final int HEAVIEST_UNWEIGHED = 4 << 10;
+
   private static final int UNBUDGETED_BYTES = 1 << 10;
 
   /**
@@ -126,8 +129,9 @@ final class Session implements Receiver, HeldFrames.Owner {
     if (addresses.remaining() == 0) {
       onControlInOrder(peers.codec.decode(value, SessionControl.class));
     } else {
+      long weight = Math.max(addresses.readVarint(), valueLength);
       long sender = addresses.readVarint();
-      Decoded decoded = valueLength <= DECODED_AT_ONCE_BYTES ? decode(value, true) : null;
+      Decoded decoded = valueLength <= DECODED_AT_ONCE_BYTES ? decode(value, true, weight) : null;
       if (sender == Envelope.BY_NAME) {
         entrustments.onArrival(decoded != null && held.isEmpty() && isTakenByThePorter(decoded));
       } else if (decoded != null && held.isEmpty()) {
@@ -191,15 +195,19 @@ final class Session implements Receiver, HeldFrames.Owner {
 
   @Override
   public Decoded decode(byte[] encoded) {
-    return Objects.requireNonNull(decode(new Input().wrap(encoded, 0, encoded.length), false));
+    return Objects.requireNonNull(decode(new Input().wrap(encoded, 0, encoded.length), false, Long.MAX_VALUE));
   }
 
-  /** A message is decoded and weighed once, however many get it. Null if it is not plain. */
-  private @Nullable Decoded decode(Input in, boolean onlyIfPlain) {
+  /** A message is decoded once, however many get it. Null if it is not plain. */
+  private @Nullable Decoded decode(Input in, boolean onlyIfPlain, long sendersWeight) {
     try {
       Object message =
           onlyIfPlain ? peers.codec.decodeIfPlain(in) : peers.codec.decode(in, Object.class);
-      return message == null ? null : new Decoded(message, Messages.weigh(message));
+      if (message == null) {
+        return null;
+      }
+      boolean isLight = sendersWeight <= HEAVIEST_UNWEIGHED;
+      return new Decoded(message, isLight ? (int) sendersWeight : Messages.weigh(message));
     } catch (RuntimeException | Error unreadable) {
       problems.onUnreadable(unreadable);
       return Decoded.UNREADABLE;

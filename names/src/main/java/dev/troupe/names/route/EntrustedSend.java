@@ -38,7 +38,7 @@ final class EntrustedSend extends SendByName implements Porter.Outcome {
         route().deliver(message, bytes);
       } else {
         UntypedRecipients.admit(message, route());
-        new EntrustedSend(route(), message, bytes).sendTo(node, message);
+        new EntrustedSend(route(), message, bytes).sendTo(node, message, bytes);
       }
     }
 
@@ -56,12 +56,12 @@ final class EntrustedSend extends SendByName implements Porter.Outcome {
     super(route.engine().outboxOfCaller(), new Mail.Plain(route), message, bytes);
   }
 
-  private void sendTo(NodeId node, Object message) {
+  private void sendTo(NodeId node, Object message, int weight) {
     add();
     extendTrailTo(node);
     try {
       if (isWaiting()
-          && !route.routes.router.resolver.anyPidOn(node).entrust(route.name(), message, this)) {
+          && !route.routes.router.resolver.anyPidOn(node).entrust(route.name(), message, weight, this)) {
         onReturned();
       }
     } catch (RuntimeException unfit) {
