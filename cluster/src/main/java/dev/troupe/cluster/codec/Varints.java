@@ -21,6 +21,11 @@ public final class Varints {
     return at + 1;
   }
 
+  /** How many bytes one takes. */
+  public static int lengthOf(long number) {
+    return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(number | 1), 7);
+  }
+
   /** Reads one that was written from an int. */
   public static int read(ByteBuffer in) {
     return (int) read(in, ByteBuffer::get);

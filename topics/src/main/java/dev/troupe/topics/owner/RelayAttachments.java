@@ -1,5 +1,6 @@
 package dev.troupe.topics.owner;
 
+import dev.troupe.topics.wire.TopicMessage;
 import dev.troupe.process.NodeId;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.log.TopicLog;
@@ -55,6 +56,9 @@ final class RelayAttachments {
 
   private Attachment[] all = NONE;
 
+  /** It spares each request a look at every attachment. */
+  private boolean mayHavePaused;
+
   /** The caller must not change the array. Later changes here do not change it either. */
   Attachment[] all() {
     return all;
@@ -106,10 +110,22 @@ final class RelayAttachments {
     return false;
   }
 
+  /** The notice follows the last frame, and does not wait for the lane to clear. */
+  void pause(Attachment attachment) {
+    mayHavePaused = true;
+    attachment.paused = true;
+    attachment.link.send(new TopicMessage.Paused(attachment.number, 0));
+  }
+
   /** Whether the topic is too busy for most nodes. One slow node must not hold up the others. */
   boolean areMostlyPaused() {
+    if (!mayHavePaused) {
+      return false;
+    }
+    mayHavePaused = false;
     int paused = 0;
     for (Attachment attachment : all) {
+      mayHavePaused |= attachment.paused;
       paused += attachment.paused && attachment.link.isOpen() ? 1 : 0;
     }
     return 2 * paused > all.length;

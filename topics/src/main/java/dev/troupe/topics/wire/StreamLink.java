@@ -135,10 +135,15 @@ final class StreamLink implements Link, Receiver {
       return false;
     }
     if (frame.entryLength() > SMALL_BYTES) {
-      return ifRoomFor(frame.entryLength(), () -> send(Lane.LIVE, frame.addressedTo(attachment)));
+      return ifRoomFor(frame.entryLength(), () -> send(attachment, frame));
     }
-    send(Lane.LIVE, frame.addressedTo(attachment));
+    send(attachment, frame);
     return true;
+  }
+
+  private void send(long attachment, Frame frame) {
+    int start = frame.addressTo(attachment);
+    stream.send(Lane.LIVE, Channel.TOPICS, frame.bytes(), start, frame.end() - start);
   }
 
   private boolean send(Lane lane, Output out) {
@@ -212,10 +217,10 @@ final class StreamLink implements Link, Receiver {
     try {
       switch (in.wrap(bytes, offset, length).readByte()) {
         case Frame.TAG -> {
-          long attachment = in.readLong();
-          var position = new Position(in.readLong(), in.readLong());
-          byte[] entry = Arrays.copyOfRange(bytes, offset + Frame.HEADER_BYTES, offset + length);
-          onEntry(attachment, new TopicEntry(position, entry));
+          long attachment = in.readVarint() << Integer.SIZE | in.readVarint();
+          char lowBits = (char) (in.readByte() << Byte.SIZE | in.readByte());
+          int end = offset + length;
+          onEntry(attachment, new TopicEntry(lowBits, Arrays.copyOfRange(bytes, end - in.remaining(), end)));
         }
         case ACCEPTED_TAG -> {
           long ticket = in.readLong();

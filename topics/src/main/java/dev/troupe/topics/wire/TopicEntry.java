@@ -37,7 +37,10 @@ public final class TopicEntry implements Trace.Carrier {
   /** Enough for the milliseconds until the year 10000. */
   private static final int TIME_BYTES = 6;
 
-  private final Position position;
+  /** Null until a frame is {@linkplain #placeAfter placed}, before any subscriber sees it. */
+  private @Nullable Position position;
+
+  private char lowBitsOfOffset;
   private final int weight;
   private volatile byte @Nullable [] encoded;
   private volatile @Nullable Update<Object> opened;
@@ -61,6 +64,13 @@ public final class TopicEntry implements Trace.Carrier {
   /** For what a {@link Frame} has written. The bytes are let go once they are decoded. */
   public TopicEntry(Position position, byte[] encoded) {
     this.position = position;
+    this.weight = OVERHEAD_BYTES + encoded.length;
+    this.encoded = encoded;
+  }
+
+  /** For a frame from another node. */
+  TopicEntry(char lowBitsOfOffset, byte[] encoded) {
+    this.lowBitsOfOffset = lowBitsOfOffset;
     this.weight = OVERHEAD_BYTES + encoded.length;
     this.encoded = encoded;
   }
@@ -126,7 +136,14 @@ public final class TopicEntry implements Trace.Carrier {
   }
 
   public Position position() {
-    return position;
+    return Objects.requireNonNull(position);
+  }
+
+  /** Completes a frame's position from that of the frame or head before it. */
+  public void placeAfter(long epoch, long offset) {
+    if (position == null) {
+      position = new Position(epoch, offset + (char) (lowBitsOfOffset - offset));
+    }
   }
 
   @Override
@@ -147,7 +164,7 @@ public final class TopicEntry implements Trace.Carrier {
         position,
         topic,
         weight);
-    return new TopicEntry(new Update.Unreadable<>(topic, position));
+    return new TopicEntry(new Update.Unreadable<>(topic, position()));
   }
 
   /** The message, or word that it is unreadable. Call it only in a subscriber's turn. */
@@ -173,14 +190,14 @@ public final class TopicEntry implements Trace.Carrier {
       Revision revision = (flags & HAS_REVISION) != 0 ? codec.decode(in, Revision.class) : null;
       Object message = codec.decode(in, type);
       trace = in.remaining() > 0 ? codec.decode(in, Trace.class) : null;
-      return new Event.Published<>(topic, position, key, message, millis, revision);
+      return new Event.Published<>(topic, position(), key, message, millis, revision);
     } catch (DecodeException failure) {
       LOG.warn(
           "The subscribers of topic '{}' on this node get a gap at {}: {}. Deploy a new type everywhere before you publish it",
           topic,
           position,
           failure.getMessage());
-      return new Update.Unreadable<>(topic, position);
+      return new Update.Unreadable<>(topic, position());
     }
   }
 }
