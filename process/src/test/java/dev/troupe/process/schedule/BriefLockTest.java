@@ -42,6 +42,35 @@ class BriefLockTest {
     }
   }
 
+  /** R1790. */
+  @Test
+  void aWorkerThatWaitsForItKeepsItsSlotAsLongAsOneThatWaitsForACore() {
+    var scheduler = new Scheduler("test", 1);
+    Runnable waitForTheLock = () -> lock.run(() -> {});
+    lock.lock();
+    try {
+      // Loading classes could cost the slot, so all code has run before.
+      scheduler.submit(_ -> waitForTheLock.run());
+      await().until(() -> scheduler.unaccounted() > 0);
+      lock.unlock();
+      await().until(scheduler::isQuiet);
+      lock.lock();
+      Worker first = scheduler.workerAt(0);
+      long start = System.nanoTime();
+
+      scheduler.submit(_ -> waitForTheLock.run());
+      await()
+          .pollInterval(Duration.ofMillis(1))
+          .until(() -> scheduler.workerAt(0) != first);
+
+      assertThat(Duration.ofNanos(System.nanoTime() - start))
+          .isGreaterThan(Duration.ofMillis(SlotWatch.MOST_LOOKS_EXCUSED));
+    } finally {
+      lock.unlock();
+      scheduler.close();
+    }
+  }
+
   @Test
   void aThreadThatTakesTheLockAgainAtOnceDoesNotKeepAWaiterOut() throws InterruptedException {
     for (int round = 0; round < 10; round++) {
