@@ -28,7 +28,7 @@ import java.util.function.LongSupplier;
  *
  * <p>Handing it a step takes no lock, since the network's thread and virtual ones both do that.
  *
- * <p>Among many peers it takes a <i>nap</i> after its last step, from which only timers and helpers
+ * <p>On a busy node it may take a <i>nap</i> after its last step, from which only timers and helpers
  * wake it. What comes meanwhile shares one wake-up.
  */
 final class ProtocolThread {
@@ -95,6 +95,7 @@ final class ProtocolThread {
     if (!stopped) {
       steps.add(new Step(now(), 0, task));
       if (sleeping) {
+        sleeping = false; // It may be long until it has a core, and one call is enough.
         LockSupport.unpark(thread);
       }
     }

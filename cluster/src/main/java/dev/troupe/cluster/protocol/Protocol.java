@@ -13,6 +13,14 @@ public interface Protocol<M> {
   /** Runs first. It is followed by {@link #onPeerUp} for each stream that is already open. */
   default void onStart() {}
 
+  /**
+   * Whether its steps may wait some milliseconds to share a wake-up, while the node's streams are
+   * busy enough to wait for their beat.
+   */
+  default boolean mayNap() {
+    return false;
+  }
+
   /** A message from the same protocol on another node, or on this one. */
   void onMessage(NodeId from, M message);
 

@@ -43,6 +43,7 @@ public final class StreamManager implements Streams {
   private boolean stopped;
   private long tickedAt;
   private boolean excusedSilence;
+  private volatile boolean areOnBeat;
   private volatile long beat = Pacer.beatAmong(0, false);
 
   /** Does nothing until {@link #start}. */
@@ -59,6 +60,11 @@ public final class StreamManager implements Streams {
   @Override
   public long beatNanos() {
     return beat;
+  }
+
+  @Override
+  public boolean areOnBeat() {
+    return areOnBeat;
   }
 
   @Override
@@ -251,6 +257,7 @@ public final class StreamManager implements Streams {
     int streams = openStreams.all().size();
     beat = Pacer.beatAmong(streams, network.isShortOfCores());
     int onBeat = (int) openStreams.all().stream().filter(OpenStream::isOnBeat).count();
+    areOnBeat = 2 * onBeat > streams;
     network.readEvery(Pacer.readPeriodAmong(onBeat, beat));
     for (OpenStream stream : openStreams.all()) {
       stream.tick(now, streams, beat);

@@ -12,6 +12,11 @@ public interface Streams {
     return 0;
   }
 
+  /** Whether most streams keep to the beat, which shows that few senders wait for each answer. */
+  default boolean areOnBeat() {
+    return false;
+  }
+
   /** This node. */
   Member self();
 

@@ -311,6 +311,11 @@ public final class StateProtocol implements Protocol<StateMessage> {
   }
 
   @Override
+  public boolean mayNap() {
+    return true;
+  }
+
+  @Override
   public void onStart() {
     queue.open();
     hintedHandoff.round();
