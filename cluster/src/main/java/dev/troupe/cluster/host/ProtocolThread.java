@@ -28,8 +28,8 @@ import java.util.function.LongSupplier;
  *
  * <p>Handing it a step takes no lock, since the network's thread and virtual ones both do that.
  *
- * <p>On a busy node it may take a <i>nap</i> after its last step, from which only timers and helpers
- * wake it. What comes meanwhile shares one wake-up.
+ * <p>On a busy node it may take a <i>nap</i> after its last step, from which only timers and
+ * helpers wake it. What comes meanwhile shares one wake-up.
  */
 final class ProtocolThread {
   private static final int HELPERS = 16;

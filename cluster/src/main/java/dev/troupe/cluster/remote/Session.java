@@ -195,7 +195,8 @@ final class Session implements Receiver, HeldFrames.Owner {
 
   @Override
   public Decoded decode(byte[] encoded) {
-    return Objects.requireNonNull(decode(new Input().wrap(encoded, 0, encoded.length), false, Long.MAX_VALUE));
+    return Objects.requireNonNull(
+        decode(new Input().wrap(encoded, 0, encoded.length), false, Long.MAX_VALUE));
   }
 
   /** A message is decoded once, however many get it. Null if it is not plain. */

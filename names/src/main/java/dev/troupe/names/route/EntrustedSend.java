@@ -61,7 +61,12 @@ final class EntrustedSend extends SendByName implements Porter.Outcome {
     extendTrailTo(node);
     try {
       if (isWaiting()
-          && !route.routes.router.resolver.anyPidOn(node).entrust(route.name(), message, weight, this)) {
+          && !route
+              .routes
+              .router
+              .resolver
+              .anyPidOn(node)
+              .entrust(route.name(), message, weight, this)) {
         onReturned();
       }
     } catch (RuntimeException unfit) {

@@ -59,9 +59,7 @@ class BriefLockTest {
       long start = System.nanoTime();
 
       scheduler.submit(_ -> waitForTheLock.run());
-      await()
-          .pollInterval(Duration.ofMillis(1))
-          .until(() -> scheduler.workerAt(0) != first);
+      await().pollInterval(Duration.ofMillis(1)).until(() -> scheduler.workerAt(0) != first);
 
       assertThat(Duration.ofNanos(System.nanoTime() - start))
           .isGreaterThan(Duration.ofMillis(SlotWatch.MOST_LOOKS_EXCUSED));

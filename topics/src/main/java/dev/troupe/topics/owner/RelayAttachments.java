@@ -1,10 +1,10 @@
 package dev.troupe.topics.owner;
 
-import dev.troupe.topics.wire.TopicMessage;
 import dev.troupe.process.NodeId;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.log.TopicLog;
 import dev.troupe.topics.wire.Link;
+import dev.troupe.topics.wire.TopicMessage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;

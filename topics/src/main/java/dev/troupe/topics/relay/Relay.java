@@ -563,7 +563,8 @@ final class Relay extends Upstream {
       // A frame would make its readers live, and no second suspension would follow.
       if (isCurrent(number) && isAttached() && suspension() == null) {
         entry.placeAfter(epoch, offset);
-        assert done > 0 || entry.position().equals(new Position(epoch, offset + 1)) : "a head follows whatever is left out";
+        assert done > 0 || entry.position().equals(new Position(epoch, offset + 1))
+            : "a head follows whatever is left out";
         offset = entry.position().offset();
         if (tail != null && done == 0) {
           tail.onFrame(entry);

@@ -220,7 +220,9 @@ final class StreamLink implements Link, Receiver {
           long attachment = in.readVarint() << Integer.SIZE | in.readVarint();
           char lowBits = (char) (in.readByte() << Byte.SIZE | in.readByte());
           int end = offset + length;
-          onEntry(attachment, new TopicEntry(lowBits, Arrays.copyOfRange(bytes, end - in.remaining(), end)));
+          onEntry(
+              attachment,
+              new TopicEntry(lowBits, Arrays.copyOfRange(bytes, end - in.remaining(), end)));
         }
         case ACCEPTED_TAG -> {
           long ticket = in.readLong();
