@@ -29,10 +29,11 @@ public final class TopicEntry implements Trace.Carrier {
   private static final int OVERHEAD_BYTES = 160;
 
   // The bits of an entry's first byte.
-  private static final int HAS_KEY = 1;
+  private static final int HAS_KEY_AS_A_RECORD = 1; // Up to folder format 10.
   private static final int HAS_TIME = 2;
   private static final int HAS_REVISION = 4;
   private static final int IS_NOTICE = 8;
+  private static final int HAS_KEY = 16;
 
   /** Enough for the milliseconds until the year 10000. */
   private static final int TIME_BYTES = 6;
@@ -87,7 +88,8 @@ public final class TopicEntry implements Trace.Carrier {
     out.writeByte(HAS_TIME | (key != null ? HAS_KEY : 0) | ofRevision);
     out.writeByte(0).writeByte(0).writeInt(0);
     if (key != null) {
-      codec.encodeBriefly(key, out);
+      codec.encode(key.publisher(), out);
+      codec.encode(key.id(), out);
     }
     if (revision != null) {
       codec.encodeBriefly(revision, out);
@@ -178,6 +180,13 @@ public final class TopicEntry implements Trace.Carrier {
     return update != null ? update : Objects.requireNonNull(opened);
   }
 
+  private static @Nullable Key decodeKey(int flags, Input in, Codec codec) {
+    if ((flags & HAS_KEY) != 0) {
+      return new Key(codec.decode(in, String.class), codec.decode(in, String.class));
+    }
+    return (flags & HAS_KEY_AS_A_RECORD) != 0 ? codec.decode(in, Key.class) : null;
+  }
+
   private Update<Object> decode(byte[] bytes, String topic, Class<?> type, Codec codec) {
     try {
       Input in = new Input().wrap(bytes, 0, bytes.length);
@@ -186,7 +195,7 @@ public final class TopicEntry implements Trace.Carrier {
       for (int index = 0; (flags & HAS_TIME) != 0 && index < TIME_BYTES; index++) {
         millis = millis << Byte.SIZE | (in.readByte() & 0xff);
       }
-      Key key = (flags & HAS_KEY) != 0 ? codec.decode(in, Key.class) : null;
+      Key key = decodeKey(flags, in, codec);
       Revision revision = (flags & HAS_REVISION) != 0 ? codec.decode(in, Revision.class) : null;
       Object message = codec.decode(in, type);
       trace = in.remaining() > 0 ? codec.decode(in, Trace.class) : null;
