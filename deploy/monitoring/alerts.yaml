@@ -71,6 +71,10 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "Processes cannot load or save their state. Run troupe status."}
+      - alert: TroupeMessagesOutOfReach
+        expr: troupe_logs_shards_out_of_reach > 0
+        labels: {severity: critical}
+        annotations: {summary: "Accepted messages are only on nodes that are away. troupe status names them. Keep their disks."}
       - alert: TroupeSeatsNotCounting
         expr: troupe_saved_shards_merging > 0
         for: 5m

@@ -3,6 +3,7 @@ package dev.troupe.log.blocks;
 import dev.troupe.cluster.protocol.HedgeBudget;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.view.Roster;
 import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.time.Silences;
 import dev.troupe.log.wire.LogMessage;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -87,6 +89,10 @@ public final class Questions {
 
   boolean reaches(NodeId node) {
     return peers.contains(node);
+  }
+
+  List<Roster.Seat> absentFrom(List<Roster.Seat> seats) {
+    return seats.stream().filter(seat -> !reaches(seat.node())).toList();
   }
 
   /** How many replies a seat has yet to send, those that were given up included. */

@@ -21,10 +21,8 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +37,7 @@ public final class ReadServer {
   private final Host<LogMessage> host;
   private final LogSeats seats;
   private final StorePipeline store;
-  private final Repairs repairs;
+  private final OfferServer offers;
   private final LossMark lossMark;
   private final Supplier<Cutoff> cutoff;
 
@@ -47,13 +45,13 @@ public final class ReadServer {
       Host<LogMessage> host,
       LogSeats seats,
       StorePipeline store,
-      Repairs repairs,
+      OfferServer offers,
       LossMark lossMark,
       Supplier<Cutoff> cutoff) {
     this.host = host;
     this.seats = seats;
     this.store = store;
-    this.repairs = repairs;
+    this.offers = offers;
     this.lossMark = lossMark;
     this.cutoff = cutoff;
   }
@@ -75,8 +73,7 @@ public final class ReadServer {
               from,
               asked,
               entries -> new LogReply.Fetched(entries.blocks().lowestIn(shard, gap), 0, true));
-      case LogQuestion.Offer(SeatEntry entry) when serves -> onOffer(from, asked, entry);
-      case LogQuestion.Mention mention when serves -> onMention(from, asked, mention);
+      case LogQuestion.Offer _, LogQuestion.Mentions _ -> offers.onAsked(from, asked);
       case LogQuestion.Names names when serves && seats.counts(shard) ->
           answer(from, asked, entries -> list(entries, shard, names));
       case LogQuestion.Ends(List<Bytes> names) when serves && seats.counts(shard) ->
@@ -91,53 +88,6 @@ public final class ReadServer {
                           .filter(it -> it.head().version().isAbove(than))));
       default -> reply(from, asked, Questions.NONE);
     }
-  }
-
-  private void onOffer(NodeId from, Asked asked, SeatEntry offered) {
-    int shard = asked.shard();
-    Chain chain = Objects.requireNonNull(offered.head().chain());
-    store.submitFor(
-        from,
-        JobPriority.REPAIR,
-        heads -> {
-          heads.merge(shard, offered);
-          return offered.name();
-        },
-        name -> tellHowWhole(from, asked, name, chain, _ -> true),
-        () -> reply(from, asked, Questions.NONE));
-  }
-
-  private void onMention(NodeId from, Asked asked, LogQuestion.Mention mention) {
-    Bytes name = mention.digest().name();
-    tellHowWhole(
-        from,
-        asked,
-        name,
-        mention.chain(),
-        entries -> !mention.digest().addsTo(entries.get(asked.shard(), name).digest()));
-  }
-
-  private void tellHowWhole(
-      NodeId from, Asked asked, Bytes name, Chain chain, Predicate<Entries> hasEntry) {
-    int shard = asked.shard();
-    store
-        .rows()
-        .<LogReply>submitFor(
-            from,
-            shard,
-            JobPriority.REPAIR,
-            entries ->
-                hasEntry.test(entries)
-                    ? new LogReply.Whole(entries.blocks().wholeThrough(shard, name, chain))
-                    : new LogReply.Behind(),
-            reply -> {
-              reply(from, asked, reply);
-              if (reply instanceof LogReply.Whole(long whole)
-                  && (whole < chain.newest().after() || !seats.isHome(shard))) {
-                repairs.lookAt(shard, name);
-              }
-            },
-            () -> reply(from, asked, Questions.NONE));
   }
 
   private static LogReply list(Entries entries, int shard, LogQuestion.Names names) {

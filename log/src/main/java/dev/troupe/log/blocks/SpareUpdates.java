@@ -103,7 +103,7 @@ public final class SpareUpdates {
         spare,
         log.shard(),
         seats.roster(log.shard()).number(),
-        new LogQuestion.Offer(entry),
+        new LogQuestion.Offer(List.of(entry)),
         false,
         reply -> onEnded(spare, log, reply instanceof LogReply.Whole));
   }

@@ -1,54 +1,91 @@
 package dev.troupe.log.holder;
 
 import dev.troupe.log.holder.SeatLinks.Ticket;
+import dev.troupe.log.store.EntryOutline;
+import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Commits that a quorum has stored, and that one slow seat has yet to be sent. The highest of each
- * name is enough, since the seat fetches the blocks below a head by itself. So it catches up on the
- * names that it has missed, and need not merge their shards.
+ * Commits that a quorum has stored, and that one slow seat has yet to be sent. If it gets a name's
+ * commits in order, each costs it what any commit does. To fetch a gap costs it tens of times more.
+ *
+ * <p>A name's highest commit is enough for safety, since the seat fetches the blocks below a head.
+ * So only that is kept where there is no room, or where the earlier ones add no records.
  */
 final class OverdueCopies {
-  private static final int MOST_BYTES = 16 << 20;
+  private static final int MOST_BYTES = 24 << 20;
 
-  private final SequencedMap<Bytes, Ticket> byName = new LinkedHashMap<>();
+  /** The rest is left for the highest commits of further names. */
+  private static final int MOST_BYTES_IN_ORDER = 16 << 20;
+
+  /** A commit that somebody waits for may be sent behind them. */
+  private static final int MOST_BYTES_A_NAME = 128 << 10;
+
+  /** One name's, the oldest first. */
+  private static final class Owed {
+    final List<Ticket> tickets = new ArrayList<>(2);
+    Version highest = Version.NONE;
+    boolean endsWithRecords;
+    long bytes;
+  }
+
+  private final SequencedMap<Bytes, Owed> byName = new LinkedHashMap<>();
   private long bytes;
 
   /** Returns false if there is no room. */
   boolean add(Ticket ticket) {
     QuorumRound round = ticket.round();
-    Ticket other = byName.get(round.operation.name());
-    if (other != null && !round.version().isAbove(other.round().version())) {
+    EntryOutline outline = round.outline();
+    Owed owed = byName.get(round.operation.name()) instanceof Owed it ? it : new Owed();
+    if (!outline.version().isAbove(owed.highest)) {
       return true;
     }
-    long more = round.weight - (other == null ? 0 : other.round().weight);
-    if (bytes + more > MOST_BYTES) {
+    if (bytes - owed.bytes + round.weight > MOST_BYTES) {
       return false;
     }
-    bytes += more;
-    byName.put(round.operation.name(), ticket);
+    if (bytes > MOST_BYTES_IN_ORDER || owed.bytes + round.weight > MOST_BYTES_A_NAME) {
+      count(owed, -owed.bytes);
+      owed.tickets.clear();
+    } else if (!owed.endsWithRecords && !owed.tickets.isEmpty()) {
+      count(owed, -owed.tickets.removeLast().round().weight);
+    }
+    owed.tickets.add(ticket);
+    owed.highest = outline.version();
+    owed.endsWithRecords = outline.newest() instanceof EntryOutline.Newest it && it.weight() > 0;
+    count(owed, round.weight);
+    byName.put(round.operation.name(), owed);
     return true;
   }
 
-  /** The name that has waited longest. */
-  @Nullable Ticket poll() {
-    if (byName.isEmpty()) {
-      return null;
-    }
-    Ticket oldest = byName.pollFirstEntry().getValue();
-    bytes -= oldest.round().weight;
-    return oldest;
+  private void count(Owed owed, long more) {
+    owed.bytes += more;
+    bytes += more;
   }
 
+  /** Takes those of the name that has waited longest. There must be one. */
+  List<Ticket> takeOldest() {
+    return take(byName.firstEntry().getKey());
+  }
+
+  List<Ticket> take(Bytes name) {
+    if (byName.isEmpty() || !(byName.remove(name) instanceof Owed owed)) {
+      return List.of();
+    }
+    bytes -= owed.bytes;
+    return owed.tickets;
+  }
+
+  /** In names. */
   int size() {
     return byName.size();
   }
 
   void forEach(Consumer<Ticket> action) {
-    byName.values().forEach(action);
+    byName.values().forEach(owed -> owed.tickets.forEach(action));
   }
 }

@@ -43,15 +43,14 @@ public sealed interface LogQuestion {
   /** Return the lowest blocks that you have within a gap, though nobody vouches for them. */
   record Strays(Fetch gap) implements LogQuestion {}
 
-  /** From a spare to a home: merge this, and fetch what you then lack. */
-  record Offer(SeatEntry entry) implements LogQuestion {}
+  /** From a spare to a home: merge these, and fetch what you then lack. */
+  record Offer(List<SeatEntry> entries) implements LogQuestion {}
 
-  /**
-   * Take this as an {@link Offer}, if you have nothing to learn from that entry.
-   *
-   * @param chain without its records
-   */
-  record Mention(EntryDigest digest, Chain chain) implements LogQuestion {}
+  /** Take each as an {@link Offer}, if you have nothing to learn from its entry. */
+  record Mentions(List<Mention> all) implements LogQuestion {}
+
+  /** An entry in brief. The chain is without its records. */
+  record Mention(EntryDigest digest, Chain chain) {}
 
   /** Return your entry, if its head is above this version. */
   record Newer(Bytes name, Version than) implements LogQuestion {}

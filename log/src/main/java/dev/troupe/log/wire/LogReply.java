@@ -25,11 +25,11 @@ public sealed interface LogReply {
     }
   }
 
-  /** To an offer: the home needs no block up to this offset. */
-  record Whole(long through) implements LogReply {}
-
-  /** To a mention: the home needs the entry itself. */
-  record Behind() implements LogReply {}
+  /** To an offer or to mentions: for each name, the home needs no block up to this offset. */
+  record Whole(List<Long> through) implements LogReply {
+    /** In place of an offset: the home needs the entry itself. */
+    public static final long BEHIND = -1;
+  }
 
   /**
    * A page of names.

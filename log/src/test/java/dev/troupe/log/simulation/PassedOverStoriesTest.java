@@ -9,9 +9,14 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
 import dev.troupe.log.runtime.HeldLog;
+import dev.troupe.log.runtime.LogService;
+import dev.troupe.log.runtime.LogStatus;
 import dev.troupe.log.runtime.Records;
 import dev.troupe.log.runtime.Tip;
+import dev.troupe.log.wire.LogMessage;
+import dev.troupe.log.wire.LogQuestion;
 import dev.troupe.names.simulation.node.SimulatedCluster;
+import dev.troupe.state.disk.MemoryStorage.Condition;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,6 +105,96 @@ class PassedOverStoriesTest extends RecordsStories {
     loseAHomeAndThenAZone(Duration.ZERO);
 
     assertThatAllPostsAreRead();
+  }
+
+  /** D1430. */
+  @Test
+  void aHomeThatHasCaughtUpHasNoGapToFetch() {
+    openRooms(600);
+    List<LogQuestion> asked = new ArrayList<>();
+    link.watch(
+        message -> {
+          if (message instanceof LogMessage.Asked it) {
+            asked.add(it.question());
+          }
+        });
+
+    passedOver.hangDisk(ofSeconds(8));
+    for (int post = 0; post < 10; post++) {
+      rooms.values().forEach(this::post);
+      simulation.runFor(ofMillis(500));
+    }
+    simulation.runFor(ofSeconds(10));
+
+    assertThat(asked).noneMatch(LogQuestion.Fetch.class::isInstance).hasSizeLessThan(200);
+    assertThat(simulation.machines()).allMatch(it -> statusOf(it).seatsMerging() == 0);
+    seatsOf(WATCHED).stream().filter(it -> it != passedOver).forEach(Machine::retire);
+    simulation.runFor(ofSeconds(5));
+    assertThatAllPostsAreRead();
+  }
+
+  /** With two seats failed, the copies are narrow. Then only repairs can save them. */
+  @Test
+  void aSpareOffersNarrowCommitsThatNoOtherFollowsOnceAHomeIsAway() {
+    openRooms(50);
+    postWhileTwoSeatsDecline(List.of());
+
+    loseAHomeAndThenAZone(ofSeconds(30));
+
+    assertThatAllPostsAreRead();
+  }
+
+  /** D1430. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void aHomeThatIsFarBehindEverywhereBeginsWithTheShardThatHasLostASeat(int millisARow) {
+    IntPredicate losesNoSeat = it -> isHome(passedOver, it) && !seatsOf(it).contains(firstToDie);
+    List<HeldLog> others = openAll(holder, idsIn(losesNoSeat, 4_000));
+    openRooms(100);
+    postWhileTwoSeatsDecline(others);
+    LogDisk.slowRows(passedOver, ofMillis(millisARow), link);
+
+    loseAHomeAndThenAZone(ofSeconds(30));
+
+    LogDisk.slowRows(passedOver, Duration.ZERO, link);
+    assertThatAllPostsAreRead();
+  }
+
+  /** Disks that are away may come back, so only an operator can say that the posts are lost. */
+  @Test
+  void postsThatNoNodeInReachHasAreToldOfAtOnceAndLostOnceThoseAreDeclaredDown() {
+    openRooms(5);
+    postWhileTwoSeatsDecline(List.of());
+    List<Machine> gone = new ArrayList<>(seatsOf(WATCHED));
+    gone.removeAll(List.of(passedOver, gone.getLast()));
+    link.limit(1);
+    postToAll();
+
+    gone.forEach(Machine::retire);
+    link.limit(0);
+    simulation.runUntil(ofSeconds(15), () -> statusOf(passedOver).shardsOutOfReach() == 1);
+    assertThat(statusOf(passedOver).awaited())
+        .containsExactlyInAnyOrderElementsOf(gone.stream().map(Machine::name).toList());
+
+    gone.forEach(it -> cluster.declareDown(it, holder));
+    simulation.runUntil(
+        ofMinutes(1), () -> holder.node().view().orElseThrow().logs().lostIn(WATCHED) > 0);
+    simulation.runUntil(ofMinutes(1), () -> statusOf(passedOver).shardsOutOfReach() == 0);
+  }
+
+  private void postWhileTwoSeatsDecline(List<HeldLog> others) {
+    List<Machine> two = List.of(passedOver, seatsOf(WATCHED).getLast());
+    two.forEach(it -> LogDisk.of(it).become(Condition.FULL));
+    rooms.values().forEach(this::post);
+    simulation.runFor(ofSeconds(2));
+    leaveGaps(others);
+    simulation.runFor(ofSeconds(1));
+    assertThatAllAreAcknowledged();
+    two.forEach(it -> LogDisk.of(it).become(Condition.SOUND));
+  }
+
+  private static LogStatus statusOf(Machine machine) {
+    return machine.node().part(LogService.class).status();
   }
 
   private View startNine() {

@@ -171,6 +171,7 @@ public final class Meters implements MeterBinder {
     log.counter("saved.saves", LogStatus::saves);
     log.counter("saved.failures", LogStatus::failures);
     log.gauge("saved.shards.merging", LogStatus::seatsMerging);
+    log.gauge("logs.shards.out.of.reach", LogStatus::shardsOutOfReach);
     log.gauge("logs.full", it -> it.diskFull() ? 1 : 0);
   }
 

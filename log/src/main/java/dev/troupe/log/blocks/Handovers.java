@@ -1,0 +1,160 @@
+package dev.troupe.log.blocks;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.view.Roster;
+import dev.troupe.log.seat.LogSeats;
+import dev.troupe.log.store.StorePipeline;
+import dev.troupe.log.time.Transfers;
+import dev.troupe.process.Bytes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Gives a {@link Handover} to the names of which this node has blocks as a spare. It goes through a
+ * shard's names in order, a page at a time.
+ */
+final class Handovers {
+  private static final int NAMES_A_PAGE = 64;
+  private static final int SHARDS_AT_ONCE = 32;
+
+  /** Names gather meanwhile, and a home that was only late gets their commits by itself. */
+  private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(1);
+
+  private final Host<?> host;
+  private final LogSeats seats;
+  private final StorePipeline store;
+  private final Questions questions;
+  private final Transfers transfers;
+
+  /** Those that have something to do. */
+  private final Map<Integer, Shard> shards = new TreeMap<>();
+
+  private final SequencedSet<Shard> due = new LinkedHashSet<>();
+  private int running;
+  private boolean isRoundDue;
+  private volatile int shardsLeft;
+
+  Handovers(Host<?> host, LogSeats seats, StorePipeline store, Questions questions) {
+    this.host = host;
+    this.seats = seats;
+    this.store = store;
+    this.questions = questions;
+    transfers = new Transfers(host::nanoTime);
+  }
+
+  /** Thread-safe. */
+  int shardsLeft() {
+    return shardsLeft;
+  }
+
+  void add(int shard, Bytes name) {
+    shards.computeIfAbsent(shard, Shard::new).later.add(name);
+    shardsLeft = shards.size();
+    beginRoundLater();
+  }
+
+  private void beginRoundLater() {
+    if (!isRoundDue && !shards.isEmpty()) {
+      isRoundDue = true;
+      host.schedule(BETWEEN_ROUNDS, this::beginRound);
+    }
+  }
+
+  private void beginRound() {
+    for (Shard shard : shards.values()) {
+      if (shard.now.isEmpty()) {
+        shard.now.addAll(shard.later);
+        shard.later.clear();
+      }
+      if (!shard.isRunning) {
+        due.add(shard);
+      }
+    }
+    startMore();
+    isRoundDue = false;
+    beginRoundLater();
+  }
+
+  private void startMore() {
+    while (running < SHARDS_AT_ONCE && !due.isEmpty()) {
+      Shard shard = due.removeFirst();
+      // A seat that becomes a home merges, and then looks at all its names.
+      boolean isSpare = seats.sitsIn(shard.number) && !seats.isHome(shard.number);
+      if (!isSpare || (shard.now.isEmpty() && shard.later.isEmpty())) {
+        shards.remove(shard.number);
+        shardsLeft = shards.size();
+      } else {
+        noteAbsentHomes(shard);
+        if (!shard.lastOffers.isEmpty()) {
+          start(shard, shard.lastOffers);
+        } else if (shard.absent.isEmpty() && !shard.now.isEmpty()) {
+          start(shard, shard.now);
+        }
+      }
+    }
+  }
+
+  /**
+   * A spare can drop nothing while a home is away. But what it took before has lost a copy, and a
+   * home that it stood in for may know nothing of that. So it offers those names once more.
+   */
+  private void noteAbsentHomes(Shard shard) {
+    List<Roster.Seat> absent = questions.absentFrom(seats.roster(shard.number).homes());
+    if (absent.isEmpty()) {
+      shard.lastOffers.clear();
+    } else if (!shard.absent.containsAll(absent)) {
+      shard.lastOffers.addAll(shard.now);
+      shard.lastOffers.addAll(shard.later);
+    }
+    shard.absent = absent;
+  }
+
+  private void start(Shard shard, NavigableSet<Bytes> from) {
+    List<Bytes> page = new ArrayList<>();
+    while (page.size() < NAMES_A_PAGE && !from.isEmpty()) {
+      page.add(from.removeFirst());
+    }
+    running++;
+    shard.isRunning = true;
+    boolean isLastOffer = from == shard.lastOffers;
+    Handover.Done done =
+        (untold, unfinished, isHeard) -> {
+          running--;
+          shard.isRunning = false;
+          (isHeard || isLastOffer ? from : shard.later).addAll(untold);
+          if (!isLastOffer) {
+            shard.later.addAll(unfinished);
+          }
+          if (isHeard) {
+            due.add(shard);
+          }
+          startMore();
+        };
+    Roster roster = seats.roster(shard.number);
+    var work = new ShardWork(host, seats, store, questions, shard.number, roster);
+    new Handover(work, transfers, page, done).start();
+  }
+
+  private static final class Shard {
+    final int number;
+    final NavigableSet<Bytes> now = new TreeSet<>();
+    final SequencedSet<Bytes> later = new LinkedHashSet<>();
+
+    /** They are among the others too. */
+    final NavigableSet<Bytes> lastOffers = new TreeSet<>();
+
+    List<Roster.Seat> absent = List.of();
+    boolean isRunning;
+
+    Shard(int number) {
+      this.number = number;
+    }
+  }
+}
