@@ -55,9 +55,30 @@ final class Handovers {
   }
 
   void add(int shard, Bytes name) {
-    shards.computeIfAbsent(shard, Shard::new).later.add(name);
+    shard(shard).later.add(name);
+  }
+
+  /** The same for names that need not wait for a round. */
+  void addNow(int number, List<Bytes> names) {
+    if (!names.isEmpty()) {
+      Shard shard = shard(number);
+      shard.now.addAll(names);
+      makeDue(shard);
+      startMore();
+    }
+  }
+
+  private Shard shard(int number) {
+    Shard shard = shards.computeIfAbsent(number, Shard::new);
     shardsLeft = shards.size();
     beginRoundLater();
+    return shard;
+  }
+
+  private void makeDue(Shard shard) {
+    if (!shard.isRunning) {
+      due.add(shard);
+    }
   }
 
   private void beginRoundLater() {
@@ -73,9 +94,7 @@ final class Handovers {
         shard.now.addAll(shard.later);
         shard.later.clear();
       }
-      if (!shard.isRunning) {
-        due.add(shard);
-      }
+      makeDue(shard);
     }
     startMore();
     isRoundDue = false;
