@@ -44,6 +44,7 @@ public final class OfferServer {
   private final Repairs repairs;
   private final Queue<Runnable> waiting = new ArrayDeque<>();
   private int running;
+  private int urgent;
   private long owedSince;
   private long owedUntil;
 
@@ -78,7 +79,8 @@ public final class OfferServer {
     Consumer<LogReply> reply = it -> host.send(from, Lane.BULK, new Replied(asked.id(), it));
     if (!seats.serves(asked.shard(), asked.roster())
         || !questions.absentFrom(seats.roster(asked.shard()).seats()).isEmpty()) {
-      answer(from, asked, reply);
+      urgent++;
+      answer(from, asked, reply.andThen(_ -> urgent--));
     } else if (waiting.size() < MOST_WAITING) {
       waiting.add(() -> answer(from, asked, reply.andThen(_ -> host.execute(this::onPageEnded))));
       startMore();
@@ -93,7 +95,8 @@ public final class OfferServer {
   }
 
   private void startMore() {
-    while (running < PAGES_AT_ONCE && waiting.poll() instanceof Runnable next) {
+    int most = urgent > 0 || repairs.hasShortGroups() ? 1 : PAGES_AT_ONCE;
+    while (running < most && waiting.poll() instanceof Runnable next) {
       running++;
       next.run();
     }
