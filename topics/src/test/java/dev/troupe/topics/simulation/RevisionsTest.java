@@ -92,7 +92,7 @@ class RevisionsTest {
   @Test
   void summariesPassOverNoticesAndWithdrawnMessages() {
     List.of("a", "b", "c", "d").forEach(nodes::say);
-    long time = nodes.retried(it -> nodes.kind(it).latestTimes(List.of("hall"))).get("hall");
+    Long time = nodes.retried(it -> nodes.kind(it).latestTimes(List.of("hall"))).get("hall");
     nodes.simulation.runFor(ofSeconds(1));
     IntStream.range(0, 12).forEach(it -> nodes.replace(3, "c" + it));
     nodes.withdraw(1L, 4L);
