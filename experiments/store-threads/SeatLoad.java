@@ -21,7 +21,7 @@ public class SeatLoad {
   static final ScheduledExecutorService loop = Executors.newSingleThreadScheduledExecutor();
   static final ExecutorService helpers = Executors.newFixedThreadPool(12);
   static final SplittableRandom random = new SplittableRandom();
-  static final Chain EMPTY = new Chain(new Epoch(1, 0, 0, 0), 0, 3_600_000, 1 << 30, 0, Block.origin(0));
+  static final Chain EMPTY = new Chain(new Epoch(1, 0, 30_000_000, 0), 0, 3_600_000, 1 << 30, 0, Block.origin(0));
   static final long[] last = new long[ROOMS], round = new long[ROOMS], before = new long[ROOMS];
   static final CommitEncoder encoder = new CommitEncoder();
   static final Map<String, List<Long>> waits = new TreeMap<>();

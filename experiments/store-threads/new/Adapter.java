@@ -6,12 +6,21 @@ import java.util.*;
 import java.util.function.*;
 
 class Adapter {
+  static final Queue<Long> LOOKS = new java.util.concurrent.ConcurrentLinkedQueue<>();
+
   static void write(StorePipeline store, List<LogMessage.Request> all, Consumer<Object> done) {
-    store.submit(JobPriority.COMMIT, heads -> all.stream().map(it -> Acceptor.apply(heads, it.shard(), it.operation())).toList(), done::accept, () -> done.accept(null));
+    store.submit(JobPriority.COMMIT, heads -> {
+      List<Verdict> verdicts = new ArrayList<>();
+      for (int i = 0; i < all.size(); i++) {
+        if (i % 8 == 0) heads.prefetch(all.subList(i, Math.min(all.size(), i + 8)));
+        verdicts.add(Acceptor.apply(heads, all.get(i).shard(), all.get(i).operation()));
+      }
+      return verdicts;
+    }, done::accept, () -> done.accept(null));
   }
 
   static void tidy(StorePipeline store) {
-    store.submit(JobPriority.REPAIR, heads -> heads.tidy(0), _ -> {}, () -> {});
+    store.submit(JobPriority.REPAIR, heads -> heads.tidy(LOOKS.size() < 60 ? 0 : LOOKS.remove()), LOOKS::add, () -> {});
   }
 
   static void lookUp(StorePipeline store, List<LogMessage.Request> all, Consumer<Object> done) {

@@ -30,6 +30,7 @@ final class Changes {
   private static final int ENTRY = LENGTH + Integer.BYTES;
 
   private static final int CACHE_LINE_BYTES = 64;
+  private static final int USUAL_CHANGE_BYTES = 6 * CACHE_LINE_BYTES;
   private static final int MOST_BYTES_TO_TOUCH = 512;
 
   private final ChunkPool pool;
@@ -50,7 +51,7 @@ final class Changes {
     return heldBytes;
   }
 
-  /** Returns its place. {@code weight} is what it adds to its name's blocks. */
+  /** Returns its place. {@code weight} is what its name's changes so far add to its blocks. */
   long add(long number, long before, int weight, Bytes entry) {
     ByteBuffer chunk = chunkWithRoom(ENTRY + entry.length());
     int at = chunk.getInt(0);
@@ -147,12 +148,23 @@ final class Changes {
       return chunkOf(place).getInt((int) place + WEIGHT);
     }
 
+    /** Reads a change's first cache lines, and returns a number without meaning. */
+    int touch(long place) {
+      byte[] chunk = chunkOf(place).array();
+      int sum = 0;
+      int end = Math.min(chunk.length, (int) place + USUAL_CHANGE_BYTES);
+      for (int at = (int) place; at < end; at += CACHE_LINE_BYTES) {
+        sum += chunk[at];
+      }
+      return sum;
+    }
+
     SeatEntry entryAt(long place, Bytes name) {
-      return LogLayout.entry(name, chunkOf(place).duplicate().position((int) place + ENTRY));
+      return EntryLayout.read(name, chunkOf(place).duplicate().position((int) place + ENTRY));
     }
 
     EntryOutline outlineAt(long place) {
-      return EntryOutline.read(chunkOf(place).duplicate().position((int) place + ENTRY));
+      return EntryLayout.readOutline(chunkOf(place).duplicate().position((int) place + ENTRY));
     }
 
     private ByteBuffer chunkOf(long place) {

@@ -15,12 +15,12 @@ public final class CommitEncoder {
 
   public Commit pack(Bytes name, Head head) {
     var entry = new SeatEntry(name, head.version().ballot(), head);
-    out = Buffers.withRoom(out.clear(), LogLayout.sizeOf(entry));
-    LogLayout.put(out, entry);
+    out = Buffers.withRoom(out.clear(), EntryLayout.mostBytes(entry));
+    EntryLayout.put(out, entry);
     return new Commit(name, Bytes.copyOf(out.array(), out.arrayOffset(), out.position()));
   }
 
   public static Head unpack(Commit commit) {
-    return LogLayout.entry(commit.name(), ByteBuffer.wrap(commit.entry().toArray())).head();
+    return EntryLayout.read(commit.name(), ByteBuffer.wrap(commit.entry().toArray())).head();
   }
 }

@@ -51,41 +51,13 @@ public record EntryOutline(
     return new EntryOutline(entry.promise(), head.version(), reminders, newest);
   }
 
-  /** Of what {@link LogLayout} has encoded. */
+  /** Of what {@link EntryLayout} has encoded. */
   public static EntryOutline of(Bytes entry) {
-    return read(entry.asBuffer());
+    return EntryLayout.readOutline(entry.asBuffer());
   }
 
-  static EntryOutline read(ByteBuffer in) {
-    var promise = new Ballot(in.getLong(), in.getLong());
-    var version = new Version(new Ballot(in.getLong(), in.getLong()), in.getLong());
-    skip(in, in.getInt());
-    int reminders = 0;
-    for (int left = in.getShort(); left > 0; left--) {
-      skip(in, in.getInt());
-      reminders = hash(reminders, in.getLong(), in.getLong());
-      skip(in, in.getInt());
-    }
-    return new EntryOutline(promise, version, reminders, in.get() == 0 ? null : newest(in));
-  }
-
-  private static int hash(int soFar, long dueMillis, long periodMillis) {
+  static int hash(int soFar, long dueMillis, long periodMillis) {
     long mixed = ((soFar * MIXER + dueMillis) * MIXER + periodMillis) * MIXER;
     return (int) (mixed >>> Integer.SIZE) | 1;
-  }
-
-  private static Newest newest(ByteBuffer in) {
-    long epoch = in.getLong();
-    skip(in, LogLayout.CHAIN_BYTES - Long.BYTES);
-    var start = new Mark(in.getLong(), in.getLong());
-    long author = in.getLong();
-    var end = new Mark(start.offset() + in.getInt(), author);
-    skip(in, 2 * Long.BYTES);
-    int records = in.getInt();
-    return new Newest(epoch, start, end, records == 0 ? 0 : Block.HEADER_BYTES + records);
-  }
-
-  private static void skip(ByteBuffer in, int bytes) {
-    in.position(in.position() + bytes);
   }
 }

@@ -57,8 +57,11 @@ final class FormerPages {
         int shard = in.getShort();
         Bytes name = LogLayout.bytes(in);
         int from = in.position();
-        var _ = LogLayout.entry(name, in); // Only so is its length found.
-        replay.onChange(number++, shard, name, Bytes.copyOf(page, from, in.position() - from));
+        var _ = EntryLayout.read(name, in); // Only so is its length found.
+        if (replay.wants(number, shard)) {
+          replay.onChange(number, shard, name, Bytes.copyOf(page, from, in.position() - from));
+        }
+        number++;
       }
     }
   }

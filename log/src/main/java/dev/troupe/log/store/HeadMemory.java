@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * half of a round's changes on average, and a round is longer than the memory.
  */
 final class HeadMemory {
-  /** A round then fits what the journal keeps, and a start replays it in about two seconds. */
-  private static final long MOST_CHANGE_BYTES = 320 << 20;
+  /** A round then fits what the journal keeps, and a start replays it in a few seconds. */
+  private static final long MOST_CHANGE_BYTES = 512 << 20;
 
   /** Commits wait for no less, since one batch may be a quarter of this. */
   private static final long LEAST_LIMIT = 16 << 20;

@@ -175,7 +175,7 @@ public final class Heads {
   }
 
   private void add(int shard, SeatEntry entry, boolean isOfHolder) {
-    add(shard, entry.name(), LogLayout.encoded(entry), EntryOutline.of(entry), isOfHolder);
+    add(shard, entry.name(), EntryLayout.encoded(entry), EntryOutline.of(entry), isOfHolder);
   }
 
   private boolean add(

@@ -47,10 +47,15 @@ import org.jspecify.annotations.Nullable;
 final class Journal {
   /** Takes the changes that were found on the disk. */
   interface Replay {
+    /** If not, it is spared that change. */
+    default boolean wants(long number, int shard) {
+      return true;
+    }
+
     void onChange(long number, int shard, Bytes name, Bytes entry);
   }
 
-  private static final int MOST_SEGMENTS = 128;
+  private static final int MOST_SEGMENTS = 256;
 
   private final Table table;
   private final Segments files;
@@ -158,7 +163,12 @@ final class Journal {
       segment = page.segment();
       var in = ByteBuffer.wrap(bytes).position(page.offset() + JournalPage.HEADER_BYTES);
       for (long number = page.first(); number < page.end(); number++) {
-        replay.onChange(number, in.getShort(), LogLayout.bytes(in), LogLayout.bytes(in));
+        int shard = in.getShort();
+        if (replay.wants(number, shard)) {
+          replay.onChange(number, shard, LogLayout.bytes(in), LogLayout.bytes(in));
+        } else {
+          LogLayout.skipBytes(LogLayout.skipBytes(in));
+        }
       }
     }
     found = List.of();

@@ -62,15 +62,6 @@ final class LogLayout {
   static final int HEAD_PREFIX_BYTES = 1 + Short.BYTES;
   static final int EXPIRY_PREFIX_BYTES = 1 + Long.BYTES;
 
-  static final int ENTRY_BYTES = 5 * Long.BYTES + Integer.BYTES + Short.BYTES + 1;
-  static final int CHAIN_BYTES = 7 * Long.BYTES + Integer.BYTES;
-
-  /** A bit beside the number of a chain's epochs: its {@link Chain#datedMillis} ends the entry. */
-  private static final int DATED = 0x40;
-
-  /** Another: its {@link Upkeep} follows that. */
-  private static final int UPKEPT = 0x20;
-
   private LogLayout() {}
 
   static byte[] headKey(int shard, Bytes name) {
@@ -191,65 +182,8 @@ final class LogLayout {
     return in;
   }
 
-  /** Without its name. */
-  static int sizeOf(SeatEntry entry) {
-    Head head = entry.head();
-    return ENTRY_BYTES + head.weight() + (head.chain() instanceof Chain chain ? sizeOf(chain) : 0);
-  }
-
-  /** Without its block. */
-  private static int sizeOf(Chain chain) {
-    int earlier = chain.epoch().earlier().size();
-    int longs = (earlier == 0 ? 0 : 1 + 3 * earlier) + (chain.datedMillis() == 0 ? 0 : 1);
-    return CHAIN_BYTES + longs * Long.BYTES + (chain.upkeep().isNone() ? 0 : Upkeep.BYTES);
-  }
-
   static int sizeOf(Bytes bytes) {
     return Integer.BYTES + bytes.length();
-  }
-
-  static Bytes encoded(SeatEntry entry) {
-    var out = ByteBuffer.allocate(sizeOf(entry));
-    put(out, entry);
-    return Bytes.copyOf(out.array());
-  }
-
-  static void put(ByteBuffer out, SeatEntry entry) {
-    Head head = entry.head();
-    Version version = head.version();
-    out.putLong(entry.promise().round()).putLong(entry.promise().proposer());
-    out.putLong(version.ballot().round()).putLong(version.ballot().proposer());
-    put(out.putLong(version.number()), head.state());
-    out.putShort((short) head.reminders().size());
-    for (Reminder reminder : head.reminders()) {
-      put(out, reminder.name()).putLong(reminder.dueMillis()).putLong(reminder.periodMillis());
-      put(out, reminder.message());
-    }
-    out.put((byte) (head.chain() instanceof Chain it ? shapeOf(it) : 0));
-    if (head.chain() instanceof Chain chain) {
-      Epoch epoch = chain.epoch();
-      out.putLong(epoch.id()).putLong(epoch.era()).putInt(epoch.number()).putLong(epoch.began());
-      out.putLong(chain.keySeed()).putLong(chain.keptMillis()).putLong(chain.keptBytes());
-      put(out.putLong(chain.bookmark()), chain.newest());
-      for (Epoch.Ended ended : epoch.earlier()) {
-        out.putLong(ended.id()).putLong(ended.last()).putLong(ended.shift());
-      }
-      if (!epoch.earlier().isEmpty()) {
-        out.putLong(epoch.shift());
-      }
-      if (chain.datedMillis() != 0) {
-        out.putLong(chain.datedMillis());
-      }
-      if (!chain.upkeep().isNone()) {
-        chain.upkeep().put(out);
-      }
-    }
-  }
-
-  private static int shapeOf(Chain chain) {
-    return (1 + chain.epoch().earlier().size())
-        | (chain.datedMillis() == 0 ? 0 : DATED)
-        | (chain.upkeep().isNone() ? 0 : UPKEPT);
   }
 
   static ByteBuffer put(ByteBuffer out, Block block) {
@@ -268,36 +202,6 @@ final class LogLayout {
     return out.position(out.position() + bytes.length());
   }
 
-  static SeatEntry entry(Bytes name, ByteBuffer in) {
-    var promise = new Ballot(in.getLong(), in.getLong());
-    var version = new Version(new Ballot(in.getLong(), in.getLong()), in.getLong());
-    Bytes state = bytes(in);
-    var reminders = new Reminder[in.getShort()];
-    Arrays.setAll(reminders, _ -> new Reminder(bytes(in), in.getLong(), in.getLong(), bytes(in)));
-    int shape = in.get();
-    Chain chain = shape == 0 ? null : chain(in, shape & ~(DATED | UPKEPT));
-    if (chain != null && (shape & DATED) != 0) {
-      chain = chain.dated(in.getLong());
-    }
-    if (chain != null && (shape & UPKEPT) != 0) {
-      chain = chain.with(Upkeep.read(in));
-    }
-    return new SeatEntry(name, promise, new Head(version, state, chain, List.of(reminders)));
-  }
-
-  private static Chain chain(ByteBuffer in, int epochs) {
-    var last = new Epoch(in.getLong(), in.getLong(), in.getInt(), in.getLong());
-    var chain = new Chain(last, in.getLong(), in.getLong(), in.getLong(), in.getLong(), block(in));
-    if (epochs == 1) {
-      return chain;
-    }
-    var earlier = new Epoch.Ended[epochs - 1];
-    Arrays.setAll(earlier, _ -> new Epoch.Ended(in.getLong(), in.getLong(), in.getLong()));
-    return chain.with(
-        new Epoch(
-            last.id(), last.era(), last.number(), last.began(), in.getLong(), List.of(earlier)));
-  }
-
   static Block block(ByteBuffer in) {
     return new Block(
         in.getLong(),
@@ -310,10 +214,18 @@ final class LogLayout {
   }
 
   static Bytes bytes(ByteBuffer in) {
-    int length = in.getInt();
+    return bytes(in, in.getInt());
+  }
+
+  static Bytes bytes(ByteBuffer in, int length) {
     int from = in.position();
     in.position(from + length);
     return length == 0 ? Bytes.EMPTY : Bytes.copyOf(in.array(), in.arrayOffset() + from, length);
+  }
+
+  static ByteBuffer skipBytes(ByteBuffer in) {
+    int length = in.getInt();
+    return in.position(in.position() + length);
   }
 
   /** What has been put into a buffer. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class LogSlot {
   static final long NEVER = Long.MAX_VALUE;
 
-  private static final int HEADER_BYTES = 1 + 7 * Long.BYTES;
+  private static final int HEADER_BYTES = 1 + 9 * Long.BYTES;
   private static final byte[] NOTHING = {};
 
   /** Blocks are deleted once they are over their limit by this part of it, so many at a time. */
@@ -116,7 +116,7 @@ final class LogSlot {
     oldestMillis = in.getLong();
     oldestBytes = in.getLong();
     expiry = in.getLong();
-    SeatEntry stored = LogLayout.entry(name, in);
+    SeatEntry stored = EntryLayout.read(name, in);
     if (in.hasRemaining()) {
       amended = in.getLong();
       cleared = in.getLong();
@@ -126,17 +126,24 @@ final class LogSlot {
     return stored;
   }
 
-  private void put(ByteBuffer out) {
-    out.putLong(writtenBelow).putLong(floor).putLong(whole).putLong(top);
-    LogLayout.put(out.putLong(oldestMillis).putLong(oldestBytes).putLong(expiry), entry);
-    if (out.hasRemaining()) {
+  private byte[] encoded() {
+    var out = ByteBuffer.allocate(HEADER_BYTES + EntryLayout.mostBytes(entry) + run.position());
+    out.put(LogLayout.COUNTED).putLong(writtenBelow).putLong(floor).putLong(whole).putLong(top);
+    EntryLayout.put(out.putLong(oldestMillis).putLong(oldestBytes).putLong(expiry), entry);
+    if (amended != 0 || cleared != 0 || run.position() > 0) {
       out.putLong(amended).putLong(cleared).put(run.duplicate().flip());
     }
+    return LogLayout.written(out);
   }
 
   /** Whether the run, which is not in a row yet, has the record after that offset. */
   boolean hasRunFrom(long after) {
     return run.position() > 0 && run.getLong(0) <= after && after < runLast;
+  }
+
+  /** So that the run does not grow in many steps. */
+  void expectBlocks(int bytes) {
+    run = Buffers.withRoom(run, Math.min(bytes, 2 * Blocks.RUN_BYTES));
   }
 
   /** The block must follow the run, if there is one. */
@@ -184,12 +191,7 @@ final class LogSlot {
       row = null;
       draft.delete(LogLayout.headKey(shard, name));
     } else {
-      boolean hasMore = amended != 0 || cleared != 0 || run.position() > 0;
-      int more = hasMore ? 2 * Long.BYTES + run.position() : 0;
-      var out =
-          ByteBuffer.allocate(HEADER_BYTES + LogLayout.sizeOf(entry) + more).put(LogLayout.COUNTED);
-      put(out);
-      row = out.array();
+      row = encoded();
       draft.put(LogLayout.headKey(shard, name), row);
     }
     if (expiry != indexed && indexed != NEVER) {

@@ -54,20 +54,8 @@ public final class OpenStore {
   }
 
   private void replay() {
-    Map<Bytes, Long> sealedBelow = numbersUnder(LogLayout.SEALED);
     long reached = numbersUnder(LogLayout.REACHED).values().stream().reduce(0L, Math::max);
-    journal.replay(
-        (number, shard, name, entry) -> {
-          if (number >= sealedBelow.getOrDefault(Bytes.copyOf(LogLayout.sealedKey(shard)), 0L)) {
-            ShardHeads into = memory.of(shard);
-            into.add(number, name, entry, EntryOutline.of(entry), true);
-            memory.onAdded(into);
-            if (memory.isFull()) {
-              memory.onSynced(number + 1);
-              sealAll();
-            }
-          }
-        });
+    journal.replay(new Unsealed());
     if (reached > journal.next()) {
       throw new StorageException("the journal of the logs is older than their rows", true, null);
     }
@@ -75,12 +63,16 @@ public final class OpenStore {
     stripes.forEach(Entries::advance);
   }
 
-  private Map<Bytes, Long> numbersUnder(byte kind) {
-    Map<Bytes, Long> all = new HashMap<>();
+  /** By shard or stripe. An earlier format had one row for all stripes. */
+  private Map<Integer, Long> numbersUnder(byte kind) {
+    Map<Integer, Long> all = new HashMap<>();
     table.scan(
         new byte[] {kind},
         new byte[] {(byte) (kind + 1)},
-        (key, row) -> all.put(Bytes.copyOf(key), ByteBuffer.wrap(row).getLong()) == null);
+        (key, row) -> {
+          int number = key.length == 1 ? -1 : ByteBuffer.wrap(key).getShort(1);
+          return all.put(number, ByteBuffer.wrap(row).getLong()) == null;
+        });
     return all;
   }
 
@@ -137,6 +129,28 @@ public final class OpenStore {
     if (!passes.isEmpty()) {
       syncRows();
       passes.forEach(Sealer.Pass::end);
+    }
+  }
+
+  /** Gives memory the changes that their shards' rows may lack. */
+  private final class Unsealed implements Journal.Replay {
+    private final Map<Integer, Long> sealedBelow = numbersUnder(LogLayout.SEALED);
+
+    @Override
+    public boolean wants(long number, int shard) {
+      return number >= sealedBelow.getOrDefault(shard, 0L);
+    }
+
+    @Override
+    public void onChange(long number, int shard, Bytes name, Bytes stored) {
+      Bytes entry = EntryLayout.current(name, stored);
+      ShardHeads into = memory.of(shard);
+      into.add(number, name, entry, EntryOutline.of(entry), true);
+      memory.onAdded(into);
+      if (memory.isFull()) {
+        memory.onSynced(number + 1);
+        sealAll();
+      }
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.troupe.log.store;
 
+import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
 
 /** Numbers in seven bits a byte, the lowest first, so that small ones are short. */
@@ -29,6 +30,21 @@ final class Packing {
 
   static int getInt(ByteBuffer in) {
     return (int) get(in);
+  }
+
+  /** After their length. */
+  static void put(ByteBuffer out, Bytes bytes) {
+    put(out, bytes.length());
+    LogLayout.putBare(out, bytes);
+  }
+
+  static Bytes getBytes(ByteBuffer in) {
+    return LogLayout.bytes(in, getInt(in));
+  }
+
+  static void skipBytes(ByteBuffer in) {
+    int length = getInt(in);
+    in.position(in.position() + length);
   }
 
   /** For one that is as often just below 0 as above. */

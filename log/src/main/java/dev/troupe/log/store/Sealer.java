@@ -30,6 +30,9 @@ final class Sealer {
   private List<Pass> finished = new ArrayList<>();
   private @Nullable Pass current;
 
+  @SuppressWarnings("UnusedVariable") // It keeps the loads of a prefetch from being optimized away.
+  private int touched;
+
   Sealer(Entries entries, HeadMemory memory, Draft draft) {
     this.entries = entries;
     this.memory = memory;
@@ -47,6 +50,7 @@ final class Sealer {
       List<Bytes> next =
           pass.names.subList(pass.done, Math.min(pass.names.size(), pass.done + pass.atOnce));
       readAhead(pass.shard, next);
+      touched += memory.of(pass.shard).prefetch(next);
       int count = 0;
       while (count < next.size() && entries.bytesTouched() < enough) {
         entries.seal(pass.shard, next.get(count++));

@@ -1,5 +1,6 @@
 package dev.troupe.log.store;
 
+import java.util.Arrays;
 import static dev.troupe.log.store.Changes.NOWHERE;
 import static dev.troupe.log.store.HeadTable.ABSENT;
 
@@ -59,12 +60,18 @@ final class ShardHeads {
     }
 
     /** The places of those from a number on, the oldest first. */
-    Deque<Long> placesFrom(long number) {
-      Deque<Long> places = new ArrayDeque<>();
+    long[] placesFrom(long number) {
+      var places = new long[16];
+      int first = places.length;
       for (long at = last; at > sealed && view.numberAt(at) >= number; at = view.before(at)) {
-        places.push(at);
+        if (first == 0) {
+          first = places.length;
+          places = Arrays.copyOf(places, 2 * first);
+          System.arraycopy(places, 0, places, first, first);
+        }
+        places[--first] = at;
       }
-      return places;
+      return Arrays.copyOfRange(places, first, places.length);
     }
   }
 
@@ -81,6 +88,8 @@ final class ShardHeads {
   /** Below every place, for a doubt that no change has caused. */
   private static final long FROM_THE_START = 1;
 
+  private static final int STEPS_TO_PREFETCH = 32;
+
   private final HeadTable table;
   private final Changes changes;
   private final RowCopies copies;
@@ -91,7 +100,7 @@ final class ShardHeads {
   private volatile long oldestNumber = Changes.NO_NUMBER;
   private volatile long oldestAt;
   private volatile long heldBytes;
-  private volatile long unsealedWeight;
+  private long unsealedWeight;
   private volatile @Nullable NameFilter filter;
 
   /** Its rows take more than {@code tableBytes} only for changes that are not sealed. */
@@ -118,7 +127,7 @@ final class ShardHeads {
   }
 
   /** About what the blocks in its changes take. */
-  long unsealedWeight() {
+  synchronized long unsealedWeight() {
     return unsealedWeight;
   }
 
@@ -183,7 +192,9 @@ final class ShardHeads {
     EntryOutline.Newest newest = next.newest();
     EntryOutline.Newest before = newestOf(row);
     int weight = newest == null || newest.endsAs(before) ? 0 : newest.weight();
-    long place = changes.add(number, table.get(row, Field.LAST), weight, entry);
+    long weights = table.get(row, Field.WEIGHTS) + ((long) weight << Integer.SIZE);
+    table.set(row, Field.WEIGHTS, weights);
+    long place = changes.add(number, table.get(row, Field.LAST), addedIn(weights), entry);
     if (newest != null && !(isKnown && newest.continues(before))) {
       table.set(row, Field.DOUBTED, place);
     }
@@ -196,13 +207,23 @@ final class ShardHeads {
     return newest != null && table.get(row, Field.DOUBTED) != NOWHERE;
   }
 
+  /**
+   * A row has two sums of weights, which may overflow: that of all its changes, and below it that of
+   * the sealed ones.
+   */
+  private static int addedIn(long weights) {
+    return (int) (weights >> Integer.SIZE);
+  }
+
   private void onAdded(long number, int weight) {
     if (oldestNumber == Changes.NO_NUMBER) {
       oldestAt = pool.takenBytes() - changes.heldBytes();
       oldestNumber = number;
     }
-    heldBytes = changes.heldBytes();
-    unsealedWeight = unsealedWeight + weight;
+    if (heldBytes != changes.heldBytes()) {
+      heldBytes = changes.heldBytes();
+    }
+    unsealedWeight += weight;
   }
 
   /** Only its epoch and its end are kept. */
@@ -265,6 +286,41 @@ final class ShardHeads {
     return new Unsealed(view, last, sealed, table.get(row, Field.DOUBTED) != NOWHERE);
   }
 
+  /**
+   * Loads the names' last changes into the processor's cache. It walks all their lists in step, so
+   * that the misses overlap. Only for the thread that seals this shard.
+   *
+   * @return a number without meaning, so that the loads are not optimized away
+   */
+  int prefetch(List<Bytes> names) {
+    var places = new long[names.size()];
+    var sealed = new long[names.size()];
+    Changes.View view = findPlaces(names, places, sealed);
+    int sum = 0;
+    for (int step = 0, left = places.length; step < STEPS_TO_PREFETCH && left > 1; step++) {
+      left = 0;
+      for (int i = 0; i < places.length; i++) {
+        if (places[i] > sealed[i]) {
+          sum += view.touch(places[i]);
+          places[i] = view.before(places[i]);
+          left++;
+        }
+      }
+    }
+    return sum;
+  }
+
+  private synchronized Changes.View findPlaces(List<Bytes> names, long[] last, long[] sealed) {
+    for (int i = 0; i < last.length; i++) {
+      int row = table.find(names.get(i));
+      if (row != ABSENT) {
+        last[i] = table.get(row, Field.LAST);
+        sealed[i] = table.get(row, Field.SEALED);
+      }
+    }
+    return changes.view();
+  }
+
   /** As of the change at a place, the name may lack blocks, or it does not. */
   synchronized void onSeen(Bytes name, long place, boolean mayLack) {
     int row = table.find(name);
@@ -288,12 +344,10 @@ final class ShardHeads {
     if (place <= table.get(row, Field.SEALED)) {
       return;
     }
-    Changes.View view = changes.view();
-    long weight = 0;
-    for (long at = place; at > table.get(row, Field.SEALED); at = view.before(at)) {
-      weight += view.weightAt(at);
-    }
-    unsealedWeight = unsealedWeight - weight;
+    long weights = table.get(row, Field.WEIGHTS);
+    int sealed = place == table.get(row, Field.LAST) ? addedIn(weights) : changes.view().weightAt(place);
+    unsealedWeight -= sealed - (int) weights;
+    table.set(row, Field.WEIGHTS, weights & -1L << Integer.SIZE | Integer.toUnsignedLong(sealed));
     table.set(row, Field.SEALED, place);
     setUrgent(row, Urgency.UNLISTED, stored == null && isAhead(row));
     if (!isAhead(row)) {

@@ -243,7 +243,7 @@ class JournalTest {
   void itsOldestChangesAreDueOnceItHasManySegments() {
     Journal journal = rig.open();
     for (int number = 0; number < 130; number++) {
-      assertThat(journal.tooOldBelow()).isEqualTo(Math.max(0, number - 128));
+      assertThat(journal.tooOldBelow()).isEqualTo(Math.max(0, number - 256));
       JournalRig.add(journal, rig.change(number, 3, number));
       journal.commit();
     }
@@ -302,7 +302,7 @@ class JournalTest {
     for (long number = first; number < first + changes; number++) {
       Bytes name = Bytes.copyOf(new byte[] {(byte) number});
       int from = LogLayout.put(page.putShort((short) 3), name).position();
-      LogLayout.put(page, new SeatEntry(name, new Ballot(number, 1), Head.NONE.withState(name)));
+      EntryLayout.put(page, new SeatEntry(name, new Ballot(number, 1), Head.NONE.withState(name)));
       all.add(new Found(number, 3, name, Bytes.copyOf(page.array(), from, page.position() - from)));
     }
     put(LogLayout.pageKey(first), LogLayout.written(page));

@@ -1,5 +1,6 @@
 package dev.troupe.log.store;
 
+import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -107,7 +108,8 @@ class SealingTest {
   }
 
   private static boolean commit(OpenStore store, SeatEntry entry) {
-    Bytes encoded = LogLayout.encoded(entry);
+    Bytes encoded = EntryLayout.encoded(entry);
+    assertThat(EntryLayout.read(NAME, ByteBuffer.wrap(encoded.toArray()))).isEqualTo(entry);
     assertThat(EntryOutline.of(encoded)).isEqualTo(EntryOutline.of(entry));
     var _ = store.heads().digestOf(0, NAME);
     boolean mayLack = store.heads().put(0, NAME, encoded, EntryOutline.of(encoded));
