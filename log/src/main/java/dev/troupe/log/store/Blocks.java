@@ -416,8 +416,7 @@ public final class Blocks {
     slot.oldestMillis = slot.oldestBytes = LogSlot.NEVER;
     Map<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     long enough = draft.bytesTouched() + EFFORT_BYTES;
-    scanRuns(
-        slot,
+    slot.scanRuns(draft, runs,
         slot.floor,
         (key, row) -> {
           boolean isTired = draft.bytesTouched() >= enough && !rows.isEmpty();
@@ -425,6 +424,7 @@ public final class Blocks {
               && rows.put(key, row) == null;
         });
     boolean isDone = draft.bytesTouched() < enough || rows.isEmpty();
+    rows.keySet().forEach(slot::onRunChanging);
     rows.forEach((key, row) -> runs.delete(key, row, why));
     if (slot.oldestMillis == LogSlot.NEVER) {
       List<Block> waiting = slot.takeRun();
@@ -456,23 +456,14 @@ public final class Blocks {
     UnaryOperator<Block> within =
         block -> block.last() > after && block.after() < through ? change.apply(block) : block;
     Map<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
-    scanRuns(
-        slot,
+    slot.scanRuns(draft, runs,
         after,
         (key, row) ->
             runs.blocksOf(row, false).getFirst().after() < through && rows.put(key, row) == null);
+    rows.keySet().forEach(slot::onRunChanging);
     rows.forEach((key, row) -> runs.rewrite(key, row, within));
     slot.run = Runs.plain(slot.takeRun().stream().map(within).toList());
     remains.onRecordsLeft(Removal.ERASED);
-  }
-
-  /** Visits the rows of the runs that end above an offset. */
-  private void scanRuns(LogSlot slot, long after, BiPredicate<byte[], byte[]> visitor) {
-    slot.scan(
-        draft,
-        LogLayout.runKey(slot.shard, slot.name, after + 1),
-        LogLayout.runKey(slot.shard, slot.name, Long.MAX_VALUE),
-        visitor);
   }
 
   void deleteNeedlessStrays(LogSlot slot) {
@@ -500,7 +491,8 @@ public final class Blocks {
   private void forgetAbove(LogSlot slot, long offset) {
     slot.writeRun(runs);
     Map<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
-    scanRuns(slot, offset, (key, row) -> rows.put(key, row) == null);
+    slot.scanRuns(draft, runs, offset, (key, row) -> rows.put(key, row) == null);
+    rows.keySet().forEach(slot::onRunChanging);
     rows.forEach(
         (key, row) -> {
           if (offset > slot.floor && runs.blocksOf(row, false).getFirst().last() <= offset) {
@@ -549,7 +541,7 @@ public final class Blocks {
           }
         };
     if (!slot.hasRunFrom(after)) {
-      scanRuns(slot, after, (_, row) -> reader.take(runs.blocksOf(row, withPayloads)));
+      slot.scanRuns(draft, runs, after, (_, row) -> reader.take(runs.blocksOf(row, withPayloads)));
     }
     if (reader.goesOn) {
       reader.take(Runs.plainBlocksIn(slot.run.duplicate().flip()));

@@ -68,7 +68,7 @@ final class HeadMemory {
     if (find(shard) instanceof ShardHeads found) {
       return found;
     }
-    var made = new ShardHeads(pool, this::bytesOfATable, roomForCopies, seed);
+    var made = new ShardHeads(pool, this::bytesOfATable, roomForCopies, tableBytes / 2, seed);
     List<@Nullable ShardHeads> all = new ArrayList<>(shards);
     while (all.size() <= shard) {
       all.add(null);

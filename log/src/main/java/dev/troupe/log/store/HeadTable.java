@@ -30,6 +30,7 @@ final class HeadTable {
     SEALED,
     DOUBTED,
     COPY,
+    RECENT,
     WEIGHTS,
     FLAGS
   }

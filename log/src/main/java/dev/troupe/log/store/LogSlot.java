@@ -78,6 +78,8 @@ final class LogSlot {
   /** No run in a row ends above this offset. */
   private long storedTop;
 
+  private @Nullable RecentRuns recent;
+
   /** As it is in the index. */
   private long expiry = NEVER;
 
@@ -97,6 +99,43 @@ final class LogSlot {
     }
     hadBlocks = oldestMillis != NEVER;
     storedTop = top;
+  }
+
+  /** {@code kept} is what {@link #recentToKeep} gave together with its row. */
+  void setRecent(byte[] kept) {
+    recent = new RecentRuns(kept);
+  }
+
+  byte @Nullable [] recentToKeep() {
+    return row == null || entry.head().chain() == null ? null : recent().toArray();
+  }
+
+  private RecentRuns recent() {
+    if (recent == null) {
+      recent = RecentRuns.above(hadBlocks ? storedTop : 0);
+    }
+    return recent;
+  }
+
+  /** Visits the keys and rows of the runs that end above an offset. */
+  void scanRuns(Draft draft, Runs runs, long after, BiPredicate<byte[], byte[]> visitor) {
+    if (after >= recent().from() && recent().allMatch(runs::isInPlace)) {
+      var _ =
+          recent()
+              .visitAbove(
+                  after,
+                  (last, stored) -> {
+                    draft.onTouched(stored.length);
+                    return visitor.test(LogLayout.runKey(shard, name, last), stored);
+                  });
+    } else {
+      scan(draft, LogLayout.runKey(shard, name, after + 1), LogLayout.runKey(shard, name, Long.MAX_VALUE), visitor);
+    }
+  }
+
+  /** The run of this key is about to be deleted or replaced. */
+  void onRunChanging(byte[] key) {
+    recent().forgetThrough(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES));
   }
 
   /** Visits some of its runs or strays. Most slots of a spare, or of a new home, have none. */
@@ -165,7 +204,7 @@ final class LogSlot {
       if (runLast <= storedTop) {
         runs.deleteIfPresent(key);
       }
-      runs.add(key, run);
+      recent().onAdded(runLast, runs.add(key, run));
       storedTop = Math.max(storedTop, runLast);
       run = ByteBuffer.wrap(NOTHING);
     }

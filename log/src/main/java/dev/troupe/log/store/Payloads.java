@@ -115,6 +115,15 @@ final class Payloads {
     changed.add(volume);
   }
 
+  void onMoving(int volume) {
+    requireNonNull(volumes.get(volume)).hasMoved = true;
+  }
+
+  /** Whether no extent has moved out of it since the store was opened. */
+  boolean isSettled(int volume) {
+    return volumes.get(volume) instanceof Volume it && !it.hasMoved;
+  }
+
   /** From now on the volume does not grow. All must be flushed. */
   void close(Volume volume) {
     open = volume.equals(open) ? null : open;

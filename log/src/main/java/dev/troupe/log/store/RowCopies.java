@@ -33,24 +33,24 @@ final class RowCopies {
     this.room = room;
   }
 
-  /** Returns {@link #NONE} if the row is too large, or there is no room. */
-  int add(byte[] row) {
+  /** Returns {@link #NONE} if the row is too large, or there is no more than that room. */
+  int add(byte[] row, long roomToLeave) {
     int grains = grainsOf(row.length);
-    int slot = grains > MOST_GRAINS ? NONE : take(grains);
+    int slot = grains > MOST_GRAINS ? NONE : take(grains, roomToLeave);
     if (slot != NONE) {
       pageOf(slot).putShort(at(slot), (short) row.length).put(at(slot) + Short.BYTES, row);
     }
     return slot;
   }
 
-  private int take(int grains) {
+  private int take(int grains, long roomToLeave) {
     int slot = free[grains];
     if (slot != NONE) {
       free[grains] = pageOf(slot).getInt(at(slot));
       return slot;
     }
     if (grainsLeft < grains) {
-      if (room.get() < PAGE_BYTES) {
+      if (room.get() - roomToLeave < PAGE_BYTES) {
         return NONE;
       }
       room.addAndGet(-PAGE_BYTES);

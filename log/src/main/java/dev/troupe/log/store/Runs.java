@@ -31,21 +31,23 @@ final class Runs {
     this.remains = remains;
   }
 
-  /** Stores the plain blocks in a buffer, up to its position. The key must have no row. */
-  void add(byte[] key, ByteBuffer run) {
+  /** Stores the plain blocks in a buffer, up to its position. The key must have no row, and this returns the new one. */
+  byte[] add(byte[] key, ByteBuffer run) {
     outline = Buffers.withRoom(outline.clear(), RunOutline.mostBytes(run.position()));
     ByteBuffer out = payloads.begin(key, run.position());
     int from = out.position();
     RunOutline.split(run, outline, out);
-    put(key, payloads.end(key, from), run.position(), outline.flip());
     draft.count(run.position());
+    return put(key, payloads.end(key, from), run.position(), outline.flip());
   }
 
-  private void put(byte[] key, Extent extent, int plainBytes, ByteBuffer itsOutline) {
+  private byte[] put(byte[] key, Extent extent, int plainBytes, ByteBuffer itsOutline) {
     row = Buffers.withRoom(row.clear(), MOST_HEADER_BYTES + itsOutline.remaining());
     extent.put(row.put(TAG));
     Packing.put(row, plainBytes);
-    draft.put(key, LogLayout.written(row.put(itsOutline)));
+    byte[] stored = LogLayout.written(row.put(itsOutline));
+    draft.put(key, stored);
+    return stored;
   }
 
   /** Unless it reads {@code withPayloads}, those may be zeros. */
@@ -102,6 +104,11 @@ final class Runs {
     }
   }
 
+  /** Whether a copy of a row still points to its payloads, if its run is still there. */
+  boolean isInPlace(byte[] stored) {
+    return extentIn(ByteBuffer.wrap(stored)) instanceof Extent extent && payloads.isSettled(extent.volume());
+  }
+
   /** If the key's run still has its payloads at that place, they move to the newest volume. */
   void moveIfAt(byte[] key, int volume, int offset) {
     ByteBuffer in = draft.get(key) instanceof byte[] stored ? ByteBuffer.wrap(stored) : null;
@@ -109,6 +116,7 @@ final class Runs {
         && extentIn(in) instanceof Extent old
         && old.volume() == volume
         && old.offset() == offset) {
+      payloads.onMoving(volume);
       ByteBuffer bytes = payloads.read(old);
       ByteBuffer out = payloads.begin(key, old.length());
       int from = out.position();

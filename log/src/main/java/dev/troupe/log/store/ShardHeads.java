@@ -93,6 +93,10 @@ final class ShardHeads {
   private final HeadTable table;
   private final Changes changes;
   private final RowCopies copies;
+
+  /** The last of the room for copies is not for {@link RecentRuns}, which spare less work. */
+  private final long roomForRowsOnly;
+
   private final ChunkPool pool;
   private final IntSupplier tableBytes;
   private final int[] urgent = new int[Urgency.values().length];
@@ -104,7 +108,8 @@ final class ShardHeads {
   private volatile @Nullable NameFilter filter;
 
   /** Its rows take more than {@code tableBytes} only for changes that are not sealed. */
-  ShardHeads(ChunkPool pool, IntSupplier tableBytes, AtomicLong roomForCopies, long seed) {
+  ShardHeads(ChunkPool pool, IntSupplier tableBytes, AtomicLong roomForCopies, long roomForRowsOnly, long seed) {
+    this.roomForRowsOnly = roomForRowsOnly;
     copies = new RowCopies(roomForCopies);
     this.pool = pool;
     this.tableBytes = tableBytes;
@@ -262,6 +267,27 @@ final class ShardHeads {
     return row == ABSENT || copyIn(row) == RowCopies.NONE ? null : copies.get(copyIn(row));
   }
 
+  /** Null unless it has the name's {@link RecentRuns}, as of its row on disk. */
+  synchronized byte @Nullable [] recentOf(Bytes name) {
+    int row = table.find(name);
+    return row == ABSENT || recentIn(row) == RowCopies.NONE ? null : copies.get(recentIn(row));
+  }
+
+  private int recentIn(int row) {
+    return (int) table.get(row, Field.RECENT);
+  }
+
+  private void removeCopies(int row) {
+    copies.remove(copyIn(row));
+    copies.remove(recentIn(row));
+    clearCopies(row);
+  }
+
+  private void clearCopies(int row) {
+    table.set(row, Field.COPY, RowCopies.NONE);
+    table.set(row, Field.RECENT, RowCopies.NONE);
+  }
+
   synchronized boolean hasCopyOf(Bytes name) {
     int row = table.find(name);
     return row != ABSENT && copyIn(row) != RowCopies.NONE;
@@ -334,13 +360,16 @@ final class ShardHeads {
    *
    * @param stored the row of its head, if it has one
    */
-  synchronized void onSealed(Bytes name, long place, byte @Nullable [] stored) {
+  synchronized void onSealed(Bytes name, long place, byte @Nullable [] stored, byte @Nullable [] recent) {
     int row = table.find(name);
     if (row == ABSENT) {
       return;
     }
-    copies.remove(copyIn(row));
-    table.set(row, Field.COPY, stored == null ? RowCopies.NONE : copies.add(stored));
+    removeCopies(row);
+    table.set(row, Field.COPY, stored == null ? RowCopies.NONE : copies.add(stored, 0));
+    if (recent != null) {
+      table.set(row, Field.RECENT, copies.add(recent, roomForRowsOnly));
+    }
     if (place <= table.get(row, Field.SEALED)) {
       return;
     }
@@ -405,7 +434,7 @@ final class ShardHeads {
 
   synchronized void dropCopies() {
     copies.clear();
-    table.forEach(row -> table.set(row, Field.COPY, RowCopies.NONE));
+    table.forEach(this::clearCopies);
   }
 
   synchronized long bytesOfTable() {
@@ -441,7 +470,11 @@ final class ShardHeads {
     for (IntPredicate isKept : choices) {
       long needed = bytes + bytesOf(isKept);
       if ((needed - ahead) * 4 / 3 <= most || isKept == choices.getLast()) {
-        table.forEach(row -> copies.remove(isKept.test(row) ? RowCopies.NONE : copyIn(row)));
+        table.forEach(row -> {
+ if (!isKept.test(row)) {
+ removeCopies(row);
+ }
+ });
         table.rebuild(Math.toIntExact(needed * 4 / 3), isKept);
         if (choices.indexOf(isKept) > 1) {
           table.forEach(row -> set(row, USED_OF_LATE, false));

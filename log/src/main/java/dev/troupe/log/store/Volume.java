@@ -22,6 +22,9 @@ final class Volume {
   /** By then it is to be emptied, since it has records that have expired. */
   long dueMillis = LogSlot.NEVER;
 
+  /** See {@link Payloads#isSettled}. */
+  boolean hasMoved;
+
   Volume(int number, int stripe) {
     this.number = number;
     this.stripe = stripe;

@@ -189,7 +189,7 @@ class HeadTableTest {
       copies.remove(slots[id]);
       rows[id] = new byte[random.nextInt(1_100)];
       random.nextBytes(rows[id]);
-      slots[id] = copies.add(rows[id]);
+      slots[id] = copies.add(rows[id], 0);
     }
 
     assertThat(made).isBetween(5_000, 18_000);

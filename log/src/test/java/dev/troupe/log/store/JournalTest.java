@@ -242,7 +242,7 @@ class JournalTest {
   @Test
   void itsOldestChangesAreDueOnceItHasManySegments() {
     Journal journal = rig.open();
-    for (int number = 0; number < 130; number++) {
+    for (int number = 0; number < 258; number++) {
       assertThat(journal.tooOldBelow()).isEqualTo(Math.max(0, number - 256));
       JournalRig.add(journal, rig.change(number, 3, number));
       journal.commit();
