@@ -2,6 +2,7 @@ package dev.troupe.log.store;
 
 import dev.troupe.log.wire.Amendment;
 import dev.troupe.log.wire.Block;
+import dev.troupe.log.wire.Detail;
 import dev.troupe.log.wire.Upkeep;
 import dev.troupe.process.Bytes;
 import java.util.ArrayList;
@@ -76,7 +77,8 @@ public final class Amender {
 
   /** The keys stay for as long as retries may come, and then expire. */
   private void clearSome(LogSlot slot, long cut) {
-    List<Block> next = blocks.consecutive(slot, slot.cleared, cut, Blocks.EFFORT_BYTES / 4, false);
+    List<Block> next =
+        blocks.consecutive(slot, slot.cleared, cut, Blocks.EFFORT_BYTES / 4, Detail.OUTLINES);
     long through = next.isEmpty() ? cut : Math.min(cut, next.getLast().last());
     blocks.rewrite(
         slot,
@@ -92,7 +94,8 @@ public final class Amender {
     if (after >= upkeep.quietAfter()) {
       after = Math.max(after, upkeep.quietThrough());
     }
-    List<Block> next = blocks.consecutive(slot, after, upkeep.amended(), Blocks.RUN_BYTES, true);
+    List<Block> next =
+        blocks.consecutive(slot, after, upkeep.amended(), Blocks.RUN_BYTES, Detail.WHOLE);
     for (Block block : next) {
       var found = Amendment.allIn(block).higherEntry(after);
       if (found != null && found.getKey() <= upkeep.amended()) {

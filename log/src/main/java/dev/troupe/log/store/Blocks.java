@@ -3,6 +3,7 @@ package dev.troupe.log.store;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Cutoff;
+import dev.troupe.log.wire.Detail;
 import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.log.wire.LogQuestion.Fetch;
@@ -17,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -72,10 +72,10 @@ public final class Blocks {
   private final Entries entries;
   private final Draft draft;
   private final Amender amender;
-  private final Runs runs;
+  private final RunRows runs;
   private final Remains remains;
 
-  Blocks(Entries entries, Draft draft, Runs runs, Remains remains) {
+  Blocks(Entries entries, Draft draft, RunRows runs, Remains remains) {
     this.runs = runs;
     this.remains = remains;
     this.entries = entries;
@@ -167,7 +167,7 @@ public final class Blocks {
         all.add(
             new Fetch(name, chain.epoch(), newest.end(), newest.after(), newest.last(), 1, false));
       }
-      List<Block> filed = consecutive(slot, slot.floor, Long.MAX_VALUE, 1, false);
+      List<Block> filed = consecutive(slot, slot.floor, Long.MAX_VALUE, 1, Detail.OUTLINES);
       Block first = filed.isEmpty() ? newest : filed.getFirst();
       if (slot.whole > 0 && first.previous() != Block.NOBODY) {
         long through = Math.min(first.after(), slot.whole);
@@ -247,7 +247,7 @@ public final class Blocks {
       if (draft.bytesTouched() >= enough) {
         return new Lack(slot.whole, null, 0);
       }
-      List<Block> next = consecutive(slot, slot.whole, Long.MAX_VALUE, RUN_BYTES, false);
+      List<Block> next = consecutive(slot, slot.whole, Long.MAX_VALUE, RUN_BYTES, Detail.OUTLINES);
       Block first = next.isEmpty() ? chain.newest() : next.getFirst();
       if (!follows(slot, first)) {
         Mark end = first.start();
@@ -280,7 +280,7 @@ public final class Blocks {
     long through = Math.min(fetch.through(), chain.epoch().sharedThrough(fetch.epoch()));
     List<Block> found =
         consecutive(
-            slot, after, through, Math.min(fetch.enoughBytes(), EFFORT_BYTES), !fetch.keysOnly());
+            slot, after, through, Math.min(fetch.enoughBytes(), EFFORT_BYTES), fetch.detail());
     long gone = wholeThrough(slot, chain);
     Block unfiled = chain.newest();
     if (found.isEmpty()
@@ -312,7 +312,7 @@ public final class Blocks {
       return List.of();
     }
     long through = Math.min(gap.through(), chain.epoch().sharedThrough(gap.epoch()));
-    List<Block> found = consecutive(slot, gap.after(), through, 1, true);
+    List<Block> found = consecutive(slot, gap.after(), through, 1, Detail.WHOLE);
     if (found.isEmpty() && gap.after() < through) {
       slot.scan(
           draft,
@@ -338,7 +338,7 @@ public final class Blocks {
       return true;
     }
     long floor = slot.floor;
-    boolean isDone = deleteWhile(slot, Removal.DROPPED, block -> block.last() <= through);
+    boolean isDone = deleteWhile(slot, Discarding.DROPPED, block -> block.last() <= through);
     slot.whole = slot.floor = floor;
     entries.write(slot);
     return isDone;
@@ -351,7 +351,7 @@ public final class Blocks {
     }
     slot.notDueBefore = 0;
     if (cutoff.covers(slot.name, chain, slot.oldestMillis, slot.oldestBytes)) {
-      deleteWhile(slot, Removal.EXPIRED, block -> mayGo(slot, chain, block, cutoff));
+      deleteWhile(slot, Discarding.EXPIRED, block -> mayGo(slot, chain, block, cutoff));
       stepsBack.computeIfPresent(slot.name, (_, step) -> step.after() > slot.floor ? step : null);
       slot.whole = Math.max(slot.whole, slot.floor);
       entries.write(slot);
@@ -362,7 +362,7 @@ public final class Blocks {
         && cutoff.covers(slot.name, chain, newest)) {
       if (mayGo(slot, chain, newest, cutoff)) {
         setNewest(slot, chain, newest.withRecords(Bytes.EMPTY));
-        remains.onRecordsLeft(Removal.EXPIRED);
+        remains.onRecordsLeft(Discarding.EXPIRED);
       }
       entries.write(slot);
     }
@@ -412,11 +412,13 @@ public final class Blocks {
    * Raises the floor over the oldest blocks that are not wanted, and deletes such strays and the
    * runs below it. Returns whether it has got to the end of those.
    */
-  private boolean deleteWhile(LogSlot slot, Removal why, Predicate<Block> isUnwanted) {
+  private boolean deleteWhile(LogSlot slot, Discarding why, Predicate<Block> isUnwanted) {
     slot.oldestMillis = slot.oldestBytes = LogSlot.NEVER;
     Map<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     long enough = draft.bytesTouched() + EFFORT_BYTES;
-    slot.scanRuns(draft, runs,
+    slot.scanRuns(
+        draft,
+        runs,
         slot.floor,
         (key, row) -> {
           boolean isTired = draft.bytesTouched() >= enough && !rows.isEmpty();
@@ -456,19 +458,21 @@ public final class Blocks {
     UnaryOperator<Block> within =
         block -> block.last() > after && block.after() < through ? change.apply(block) : block;
     Map<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
-    slot.scanRuns(draft, runs,
+    slot.scanRuns(
+        draft,
+        runs,
         after,
         (key, row) ->
             runs.blocksOf(row, false).getFirst().after() < through && rows.put(key, row) == null);
     rows.keySet().forEach(slot::onRunChanging);
     rows.forEach((key, row) -> runs.rewrite(key, row, within));
-    slot.run = Runs.plain(slot.takeRun().stream().map(within).toList());
-    remains.onRecordsLeft(Removal.ERASED);
+    slot.run = RunRows.plain(slot.takeRun().stream().map(within).toList());
+    remains.onRecordsLeft(Discarding.ERASED);
   }
 
   void deleteNeedlessStrays(LogSlot slot) {
     deleteStrays(slot, stray -> stray.last() <= slot.whole);
-    remains.onRecordsLeft(Removal.ERASED);
+    remains.onRecordsLeft(Discarding.ERASED);
   }
 
   private void deleteStrays(LogSlot slot, Predicate<Block> isUnwanted) {
@@ -500,9 +504,9 @@ public final class Blocks {
                 .filter(block -> block.last() > slot.floor && block.last() <= offset)
                 .forEach(slot::addToRun);
           }
-          runs.delete(key, row, Removal.DROPPED);
+          runs.delete(key, row, Discarding.DROPPED);
         });
-    remains.onRecordsLeft(Removal.DROPPED);
+    remains.onRecordsLeft(Discarding.DROPPED);
     deleteStrays(slot, stray -> stray.last() > offset);
     Amender.doubtAbove(slot, offset);
     slot.floor = Math.min(slot.floor, offset);
@@ -512,10 +516,9 @@ public final class Blocks {
 
   /**
    * The first filed block with records in the range, and those that follow it without a gap. See
-   * {@link Runs#blocksOf}.
+   * {@link RunRows#blocksOf}.
    */
-  List<Block> consecutive(
-      LogSlot slot, long after, long through, int enoughBytes, boolean withPayloads) {
+  List<Block> consecutive(LogSlot slot, long after, long through, int enoughBytes, Detail detail) {
     List<Block> found = new ArrayList<>();
     if (after >= Math.min(through, slot.top)) {
       return found;
@@ -541,10 +544,18 @@ public final class Blocks {
           }
         };
     if (!slot.hasRunFrom(after)) {
-      slot.scanRuns(draft, runs, after, (_, row) -> reader.take(runs.blocksOf(row, withPayloads)));
+      slot.scanRuns(
+          draft,
+          runs,
+          after,
+          (_, row) ->
+              reader.take(
+                  detail == Detail.KEYS
+                      ? runs.keysOf(row, after, through)
+                      : runs.blocksOf(row, detail == Detail.WHOLE)));
     }
     if (reader.goesOn) {
-      reader.take(Runs.plainBlocksIn(slot.run.duplicate().flip()));
+      reader.take(RunRows.plainBlocksIn(slot.run.duplicate().flip()));
     }
     return found;
   }

@@ -48,5 +48,4 @@ final class FormerEntries {
         new Epoch(
             last.id(), last.era(), last.number(), last.began(), in.getLong(), List.of(earlier)));
   }
-
 }

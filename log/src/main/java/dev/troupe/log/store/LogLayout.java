@@ -2,21 +2,15 @@ package dev.troupe.log.store;
 
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Block;
-import dev.troupe.log.wire.Chain;
-import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.Floor;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.Mark;
-import dev.troupe.log.wire.Reminder;
 import dev.troupe.log.wire.SeatEntry;
-import dev.troupe.log.wire.Upkeep;
-import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.disk.Table;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * 'a' time shard name          the name's latest delay or period began then
- * 'b' shard name last          one of the {@link Runs}: consecutive blocks known to be in the log
+ * 'b' shard name last          one of the {@link RunRows}: consecutive blocks known to be in the log
  * 'e' time shard name          some of the name's blocks have expired by then
  * 'f' shard                    its {@link Floor}
  * 'h' shard name               a format byte, a {@link LogSlot}'s figures, its entry, its last run

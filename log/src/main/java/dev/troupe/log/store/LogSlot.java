@@ -118,7 +118,7 @@ final class LogSlot {
   }
 
   /** Visits the keys and rows of the runs that end above an offset. */
-  void scanRuns(Draft draft, Runs runs, long after, BiPredicate<byte[], byte[]> visitor) {
+  void scanRuns(Draft draft, RunRows runs, long after, BiPredicate<byte[], byte[]> visitor) {
     if (after >= recent().from() && recent().allMatch(runs::isInPlace)) {
       var _ =
           recent()
@@ -129,7 +129,11 @@ final class LogSlot {
                     return visitor.test(LogLayout.runKey(shard, name, last), stored);
                   });
     } else {
-      scan(draft, LogLayout.runKey(shard, name, after + 1), LogLayout.runKey(shard, name, Long.MAX_VALUE), visitor);
+      scan(
+          draft,
+          LogLayout.runKey(shard, name, after + 1),
+          LogLayout.runKey(shard, name, Long.MAX_VALUE),
+          visitor);
     }
   }
 
@@ -198,7 +202,7 @@ final class LogSlot {
   }
 
   /** Only together with {@link #write}, or a replay would file the blocks twice. */
-  void writeRun(Runs runs) {
+  void writeRun(RunRows runs) {
     if (run.position() > 0) {
       byte[] key = LogLayout.runKey(shard, name, runLast);
       if (runLast <= storedTop) {
@@ -212,13 +216,13 @@ final class LogSlot {
 
   /** The blocks of the run, which is empty from now on. */
   List<Block> takeRun() {
-    List<Block> blocks = Runs.plainBlocksIn(run.flip());
+    List<Block> blocks = RunRows.plainBlocksIn(run.flip());
     run = ByteBuffer.wrap(NOTHING);
     return blocks;
   }
 
   /** Brings all its rows up to date, those of the indexes too. */
-  void write(Draft draft, Runs runs, Cutoff by) {
+  void write(Draft draft, RunRows runs, Cutoff by) {
     if (run.position() >= LEAST_RUN_BYTES || runLast != top) {
       writeRun(runs);
     }

@@ -86,7 +86,8 @@ final class RecentRuns {
   boolean visitAbove(long offset, Visitor visitor) {
     for (int at = FIRST; at < end(); at = next(at)) {
       long last = bytes.getLong(at + LAST);
-      if (last > offset && !visitor.visit(last, Arrays.copyOfRange(bytes.array(), at + ROW, next(at)))) {
+      if (last > offset
+          && !visitor.visit(last, Arrays.copyOfRange(bytes.array(), at + ROW, next(at)))) {
         return false;
       }
     }

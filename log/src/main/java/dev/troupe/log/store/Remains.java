@@ -54,8 +54,8 @@ final class Remains {
     }
   }
 
-  void onExtentLeft(byte[] key, Extent extent, Removal why) {
-    boolean hasExpired = why == Removal.EXPIRED;
+  void onExtentLeft(byte[] key, Extent extent, Discarding why) {
+    boolean hasExpired = why == Discarding.EXPIRED;
     payloads.release(key, extent, hasExpired ? why.dueMillis(nowMillis) : LogSlot.NEVER);
     if (!hasExpired) {
       draft.put(
@@ -65,12 +65,12 @@ final class Remains {
     }
   }
 
-  void onPlainRunLeft(Removal why) {
+  void onPlainRunLeft(Discarding why) {
     want(new Purge(why.dueMillis(nowMillis), true));
   }
 
   /** Records have gone that a head or a stray may have had. */
-  void onRecordsLeft(Removal why) {
+  void onRecordsLeft(Discarding why) {
     want(new Purge(why.dueMillis(nowMillis), false));
   }
 

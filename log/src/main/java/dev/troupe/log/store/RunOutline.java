@@ -1,6 +1,10 @@
 package dev.troupe.log.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.troupe.log.wire.Block;
+import dev.troupe.log.wire.Buffers;
+import dev.troupe.log.wire.Mark;
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -106,37 +110,40 @@ final class RunOutline {
   /** Puts the blocks together again. Without payloads, they have zeros in their place. */
   static List<Block> join(ByteBuffer outline, @Nullable ByteBuffer payloads) {
     List<Block> blocks = new ArrayList<>();
-    long after = 0;
-    long previous = 0;
-    long bytesBefore = 0;
-    long time = 0;
-    while (outline.hasRemaining()) {
-      int shape = outline.get();
-      if ((shape & LEAPS) != 0) {
-        after = Packing.get(outline);
-        previous = outline.getLong();
-        bytesBefore = Packing.get(outline);
+    for (var at = new Reader(outline); at.nextBlock(); ) {
+      var records = ByteBuffer.allocate(at.length);
+      if (at.isOpaque) {
+        fill(records, at.length, payloads);
       }
-      long author = (shape & NEW_AUTHOR) != 0 ? outline.getLong() : previous;
-      int count = Packing.getInt(outline);
-      time += Packing.getSigned(outline);
-      var records = ByteBuffer.allocate(Packing.getInt(outline));
-      if ((shape & OPAQUE) != 0) {
-        fill(records, records.remaining(), payloads);
-      }
-      while (records.hasRemaining()) {
-        long doubled = Packing.get(outline);
-        int length = (int) (doubled / 2);
-        records.putLong(doubled % 2 == 0 ? 0 : outline.getLong()).putInt(length);
-        fill(records, length, payloads);
+      while (at.nextRecord()) {
+        fill(records.putLong(at.key).putInt(at.payloadLength), at.payloadLength, payloads);
       }
       Bytes bytes = Bytes.copyOf(records.array());
-      blocks.add(new Block(after, previous, author, count, time, bytesBefore, bytes));
-      after += count;
-      previous = author;
-      bytesBefore += blocks.getLast().weight();
+      blocks.add(
+          new Block(at.after, at.previous, at.author, at.count, at.time, at.bytesBefore, bytes));
     }
     return blocks;
+  }
+
+  /**
+   * One block with the keys of all from the first that ends above an offset, to the first that
+   * reaches another. The run must end above the former.
+   */
+  static Block joinKeys(ByteBuffer outline, long after, long through) {
+    var keys = ByteBuffer.allocate(2 * outline.remaining());
+    var at = new Reader(outline);
+    Mark start = null;
+    while ((start == null || at.last() < through) && at.nextBlock()) {
+      start = start == null && at.last() > after ? new Mark(at.after, at.previous) : start;
+      while (at.nextRecord()) {
+        if (start != null) {
+          keys = Buffers.withRoom(keys, Block.RECORD_HEADER_BYTES).putLong(at.key).putInt(0);
+        }
+      }
+    }
+    int count = (int) (at.last() - requireNonNull(start).offset());
+    Bytes records = Bytes.copyOf(keys.array(), 0, keys.position());
+    return new Block(start.offset(), start.author(), at.author, count, at.time, 0, records);
   }
 
   private static void fill(ByteBuffer records, int length, @Nullable ByteBuffer payloads) {
@@ -144,5 +151,59 @@ final class RunOutline {
       payloads.get(records.array(), records.position(), length);
     }
     records.position(records.position() + length);
+  }
+
+  /** Its fields are those of the block, and of the record, that it has got to. */
+  private static final class Reader {
+    private final ByteBuffer in;
+    long after;
+    long previous;
+    long author;
+    int count;
+    long time;
+    long bytesBefore;
+    int length;
+    boolean isOpaque;
+    long key;
+    int payloadLength;
+    private int lengthLeft;
+
+    Reader(ByteBuffer in) {
+      this.in = in;
+    }
+
+    long last() {
+      return after + count;
+    }
+
+    /** Only once all records of the one before are read. */
+    boolean nextBlock() {
+      if (!in.hasRemaining()) {
+        return false;
+      }
+      int shape = in.get();
+      boolean leaps = (shape & LEAPS) != 0;
+      after = leaps ? Packing.get(in) : last();
+      previous = leaps ? in.getLong() : author;
+      bytesBefore = leaps ? Packing.get(in) : bytesBefore + Block.HEADER_BYTES + length;
+      author = (shape & NEW_AUTHOR) != 0 ? in.getLong() : previous;
+      count = Packing.getInt(in);
+      time += Packing.getSigned(in);
+      length = Packing.getInt(in);
+      isOpaque = (shape & OPAQUE) != 0;
+      lengthLeft = isOpaque ? 0 : length;
+      return true;
+    }
+
+    boolean nextRecord() {
+      if (lengthLeft == 0) {
+        return false;
+      }
+      long doubled = Packing.get(in);
+      payloadLength = (int) (doubled / 2);
+      key = doubled % 2 == 0 ? 0 : in.getLong();
+      lengthLeft -= Block.RECORD_HEADER_BYTES + payloadLength;
+      return true;
+    }
   }
 }

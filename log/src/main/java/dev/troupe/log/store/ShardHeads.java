@@ -1,6 +1,5 @@
 package dev.troupe.log.store;
 
-import java.util.Arrays;
 import static dev.troupe.log.store.Changes.NOWHERE;
 import static dev.troupe.log.store.HeadTable.ABSENT;
 
@@ -11,9 +10,8 @@ import dev.troupe.log.wire.Mark;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
@@ -108,7 +106,12 @@ final class ShardHeads {
   private volatile @Nullable NameFilter filter;
 
   /** Its rows take more than {@code tableBytes} only for changes that are not sealed. */
-  ShardHeads(ChunkPool pool, IntSupplier tableBytes, AtomicLong roomForCopies, long roomForRowsOnly, long seed) {
+  ShardHeads(
+      ChunkPool pool,
+      IntSupplier tableBytes,
+      AtomicLong roomForCopies,
+      long roomForRowsOnly,
+      long seed) {
     this.roomForRowsOnly = roomForRowsOnly;
     copies = new RowCopies(roomForCopies);
     this.pool = pool;
@@ -213,8 +216,8 @@ final class ShardHeads {
   }
 
   /**
-   * A row has two sums of weights, which may overflow: that of all its changes, and below it that of
-   * the sealed ones.
+   * A row has two sums of weights, which may overflow: that of all its changes, and below it that
+   * of the sealed ones.
    */
   private static int addedIn(long weights) {
     return (int) (weights >> Integer.SIZE);
@@ -360,7 +363,8 @@ final class ShardHeads {
    *
    * @param stored the row of its head, if it has one
    */
-  synchronized void onSealed(Bytes name, long place, byte @Nullable [] stored, byte @Nullable [] recent) {
+  synchronized void onSealed(
+      Bytes name, long place, byte @Nullable [] stored, byte @Nullable [] recent) {
     int row = table.find(name);
     if (row == ABSENT) {
       return;
@@ -374,7 +378,8 @@ final class ShardHeads {
       return;
     }
     long weights = table.get(row, Field.WEIGHTS);
-    int sealed = place == table.get(row, Field.LAST) ? addedIn(weights) : changes.view().weightAt(place);
+    int sealed =
+        place == table.get(row, Field.LAST) ? addedIn(weights) : changes.view().weightAt(place);
     unsealedWeight -= sealed - (int) weights;
     table.set(row, Field.WEIGHTS, weights & -1L << Integer.SIZE | Integer.toUnsignedLong(sealed));
     table.set(row, Field.SEALED, place);
@@ -470,11 +475,12 @@ final class ShardHeads {
     for (IntPredicate isKept : choices) {
       long needed = bytes + bytesOf(isKept);
       if ((needed - ahead) * 4 / 3 <= most || isKept == choices.getLast()) {
-        table.forEach(row -> {
- if (!isKept.test(row)) {
- removeCopies(row);
- }
- });
+        table.forEach(
+            row -> {
+              if (!isKept.test(row)) {
+                removeCopies(row);
+              }
+            });
         table.rebuild(Math.toIntExact(needed * 4 / 3), isKept);
         if (choices.indexOf(isKept) > 1) {
           table.forEach(row -> set(row, USED_OF_LATE, false));

@@ -15,14 +15,14 @@ final class VolumeCleaner {
   private final Table table;
   private final Draft draft;
   private final Payloads payloads;
-  private final Runs runs;
+  private final RunRows runs;
 
   /** The one that is being emptied, and where its next label lies. */
   private @Nullable Volume emptied;
 
   private int next;
 
-  VolumeCleaner(Table table, Draft draft, Payloads payloads, Runs runs) {
+  VolumeCleaner(Table table, Draft draft, Payloads payloads, RunRows runs) {
     this.table = table;
     this.draft = draft;
     this.payloads = payloads;

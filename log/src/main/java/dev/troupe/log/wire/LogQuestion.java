@@ -20,7 +20,7 @@ public sealed interface LogQuestion {
       long after,
       long through,
       int enoughBytes,
-      boolean keysOnly,
+      Detail detail,
       long amended)
       implements LogQuestion {
     /** For one who applies the amendments itself. */
@@ -32,11 +32,23 @@ public sealed interface LogQuestion {
         long through,
         int enoughBytes,
         boolean keysOnly) {
-      this(name, epoch, known, after, through, enoughBytes, keysOnly, 0);
+      this(
+          name,
+          epoch,
+          known,
+          after,
+          through,
+          enoughBytes,
+          keysOnly ? Detail.OUTLINES : Detail.WHOLE,
+          0);
     }
 
     public Fetch above(long offset) {
-      return new Fetch(name, epoch, known, offset, through, enoughBytes, keysOnly, amended);
+      return new Fetch(name, epoch, known, offset, through, enoughBytes, detail, amended);
+    }
+
+    public boolean keysOnly() {
+      return detail != Detail.WHOLE;
     }
   }
 

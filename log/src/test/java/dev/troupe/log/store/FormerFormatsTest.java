@@ -10,19 +10,21 @@ import dev.troupe.state.disk.RocksStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The logs of builds that were killed, with their last changes only in the rows of their journal.
- * Never write these archives again.
+ * The logs of builds that were killed, with their last changes only in their journal. Never write
+ * these archives again.
  */
 class FormerFormatsTest {
   @TempDir private Path folder;
@@ -45,6 +47,18 @@ class FormerFormatsTest {
     }
 
     start(store -> assertThat(store.journal().first()).isEqualTo(601));
+  }
+
+  /** That build had the journal's files, and kept large rows in blob files. */
+  @Test
+  void soAreThoseOfTheFormat10() throws IOException {
+    unpack("d9cf6ba9");
+
+    start(FormerFormatsTest::assertWhole);
+    start(OpenStore::sealAll);
+    start(FormerFormatsTest::assertWhole);
+    start(store -> assertThat(store.table().purge(false)).succeedsWithin(Duration.ofMinutes(1)));
+    start(FormerFormatsTest::assertWhole);
   }
 
   private static void assertWhole(OpenStore store) {

@@ -80,7 +80,9 @@ class RecentRunsTest {
       }
       case 2 -> {
         long through = Math.min(lastOf(name) - 1, offset + random.nextInt(1, 9));
-        entries.blocks().onFetched(0, fetch(entries, name, offset), blocks(name, offset, through), 0);
+        entries
+            .blocks()
+            .onFetched(0, fetch(entries, name, offset), blocks(name, offset, through), 0);
       }
       case 3 -> entries.tidySome(0, true);
       case 4, 5 -> {}

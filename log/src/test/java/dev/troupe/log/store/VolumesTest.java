@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.log.wire.Block;
+import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Cutoff;
+import dev.troupe.log.wire.Detail;
 import dev.troupe.log.wire.KeptLimits;
+import dev.troupe.log.wire.LogQuestion.Fetch;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.RocksStorage;
 import dev.troupe.state.disk.StorageException;
@@ -22,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -62,6 +66,30 @@ class VolumesTest {
 
     assertThat(filesWith(LASTING, 250)).containsExactly("volume-1");
     assertThat(read(LASTING)).isEqualTo(Histories.blocksThrough(LASTING, 500));
+  }
+
+  @Test
+  void keysAreReadWithoutTheVolumes() throws IOException {
+    for (int last = 25; last <= 500; last += 25) {
+      post(LASTING, last);
+    }
+    restart();
+    Files.delete(logs.resolve("volume-1"));
+    Chain chain = requireNonNull(entries().get(0, LASTING).head().chain());
+    var fetch =
+        new Fetch(LASTING, chain.epoch(), chain.newest().end(), 30, 470, 1 << 20, Detail.KEYS, 0);
+
+    List<Block> found = entries().blocks().read(0, fetch, Cutoff.NOTHING, true).blocks();
+
+    assertThat(keysIn(found))
+        .isEqualTo(keysIn(Histories.blocksThrough(LASTING, 470).subList(30, 470)));
+    assertThat(found).hasSize(18);
+  }
+
+  private static Map<Long, Long> keysIn(List<Block> blocks) {
+    Map<Long, Long> keys = new TreeMap<>();
+    blocks.forEach(block -> block.forEach((offset, key, _, _, _) -> keys.put(offset, key)));
+    return keys;
   }
 
   @ParameterizedTest
@@ -172,7 +200,7 @@ class VolumesTest {
         new byte[] {LogLayout.RUNS},
         new byte[] {LogLayout.RUNS + 1},
         (key, row) ->
-            rows.put(key, Runs.plain(entries().runs().blocksOf(row, true)).array()) == null);
+            rows.put(key, RunRows.plain(entries().runs().blocksOf(row, true)).array()) == null);
     rows.put(LogLayout.volumeKey(1), null);
     table.commit(rows);
     restart();

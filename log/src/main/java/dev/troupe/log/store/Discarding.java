@@ -3,7 +3,7 @@ package dev.troupe.log.store;
 import java.time.Duration;
 
 /** Why records leave a store, which says how long their {@link Remains} may stay in its files. */
-enum Removal {
+enum Discarding {
   /** Somebody waits for them to be gone. */
   ERASED(Duration.ZERO),
 
@@ -15,7 +15,7 @@ enum Removal {
 
   private final long stayMillis;
 
-  Removal(Duration stay) {
+  Discarding(Duration stay) {
     stayMillis = stay.toMillis();
   }
 

@@ -2,6 +2,7 @@ package dev.troupe.log.store;
 
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Buffers;
+import dev.troupe.log.wire.Detail;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * folder format 10 a row had the plain blocks, which begin with an offset and so never with the
  * tag.
  */
-final class Runs {
+final class RunRows {
   private static final byte TAG = (byte) 0x80;
   private static final int MOST_HEADER_BYTES = 1 + Extent.MOST_BYTES + Packing.MOST_BYTES;
 
@@ -25,13 +26,16 @@ final class Runs {
   private ByteBuffer outline = ByteBuffer.allocate(0);
   private ByteBuffer row = ByteBuffer.allocate(0);
 
-  Runs(Draft draft, Payloads payloads, Remains remains) {
+  RunRows(Draft draft, Payloads payloads, Remains remains) {
     this.draft = draft;
     this.payloads = payloads;
     this.remains = remains;
   }
 
-  /** Stores the plain blocks in a buffer, up to its position. The key must have no row, and this returns the new one. */
+  /**
+   * Stores the plain blocks in a buffer, up to its position. The key must have no row, and this
+   * returns the new one.
+   */
   byte[] add(byte[] key, ByteBuffer run) {
     outline = Buffers.withRoom(outline.clear(), RunOutline.mostBytes(run.position()));
     ByteBuffer out = payloads.begin(key, run.position());
@@ -63,6 +67,16 @@ final class Runs {
     return RunOutline.join(in, withPayloads ? payloads.read(extent) : null);
   }
 
+  /** Those of its blocks that a range may need. See {@link Detail#KEYS}. */
+  List<Block> keysOf(byte[] stored, long after, long through) {
+    var in = ByteBuffer.wrap(stored);
+    if (extentIn(in) == null) {
+      return plainBlocksIn(in);
+    }
+    var _ = Packing.get(in);
+    return List.of(RunOutline.joinKeys(in, after, through));
+  }
+
   static ByteBuffer plain(List<Block> blocks) {
     var out = ByteBuffer.allocate(blocks.stream().mapToInt(Block::weight).sum());
     blocks.forEach(block -> LogLayout.put(out, block));
@@ -77,7 +91,7 @@ final class Runs {
     return blocks;
   }
 
-  void delete(byte[] key, byte[] stored, Removal why) {
+  void delete(byte[] key, byte[] stored, Discarding why) {
     draft.delete(key);
     var in = ByteBuffer.wrap(stored);
     if (extentIn(in) instanceof Extent extent) {
@@ -93,20 +107,21 @@ final class Runs {
     List<Block> old = blocksOf(stored, true);
     List<Block> next = old.stream().map(change).toList();
     if (!next.equals(old)) {
-      delete(key, stored, Removal.ERASED);
+      delete(key, stored, Discarding.ERASED);
       add(key, plain(next));
     }
   }
 
   void deleteIfPresent(byte[] key) {
     if (draft.get(key) instanceof byte[] stored) {
-      delete(key, stored, Removal.DROPPED);
+      delete(key, stored, Discarding.DROPPED);
     }
   }
 
   /** Whether a copy of a row still points to its payloads, if its run is still there. */
   boolean isInPlace(byte[] stored) {
-    return extentIn(ByteBuffer.wrap(stored)) instanceof Extent extent && payloads.isSettled(extent.volume());
+    return extentIn(ByteBuffer.wrap(stored)) instanceof Extent extent
+        && payloads.isSettled(extent.volume());
   }
 
   /** If the key's run still has its payloads at that place, they move to the newest volume. */
