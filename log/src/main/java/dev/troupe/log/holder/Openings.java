@@ -24,6 +24,9 @@ final class Openings {
   /** So a few huge heads do not make the small ones open singly. */
   private static final int MOST_EXPECTED_BYTES = MOST_BYTES / 8;
 
+  /** What the last heads weighed says nothing of those that come after so long a pause. */
+  private static final long FORGETS_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Host<?> host;
 
   /** These two have one turn for each opening at most. */
@@ -32,15 +35,25 @@ final class Openings {
   private final Queue<Turn> commits = new ArrayDeque<>();
   private int begun;
   private long bytes;
-  private int expectedBytes;
+  private int expectedBytes = MOST_EXPECTED_BYTES;
+  private long lastEndedAt;
   private boolean isDue;
 
   Openings(Host<?> host) {
     this.host = host;
+    lastEndedAt = host.nanoTime();
   }
 
-  /** A promise is answered with a head of unknown size, so it counts as recent heads do. */
+  /**
+   * A promise is answered with a head of unknown size, so it counts as recent heads do. A crowd
+   * after a pause begins with a few, which tell.
+   */
   Turn toPromise(Runnable start) {
+    if (bytes == 0 && promises.isEmpty()) {
+      long pause = Math.min(host.nanoTime() - lastEndedAt, FORGETS_AFTER_NANOS);
+      expectedBytes =
+          Math.max(expectedBytes, (int) (MOST_EXPECTED_BYTES * pause / FORGETS_AFTER_NANOS));
+    }
     return add(promises, new Turn(start, 0));
   }
 
@@ -49,8 +62,8 @@ final class Openings {
     return add(commits, new Turn(start, headBytes));
   }
 
-  /** A head of this size was found or saved. */
-  void onHead(int headBytes) {
+  /** A head of this size was found. */
+  private void onHead(int headBytes) {
     expectedBytes += (Math.min(headBytes, MOST_EXPECTED_BYTES) - expectedBytes) / 16;
   }
 
@@ -100,6 +113,7 @@ final class Openings {
     /** It may be called again. */
     void end() {
       isOver = true;
+      lastEndedAt = host.nanoTime();
       bytes -= share;
       share = 0;
       beginSoon();
