@@ -149,7 +149,7 @@ final class HolderLookup {
     } else if (answer instanceof NamesAnswer.GrantedTo grant && isTrusted(grant.node())) {
       finish(new LookupResult.Reported(grant.node()));
     } else if (answer instanceof NamesAnswer.GrantedTo(NodeId node, int millisLeft, long itsView)) {
-      if (!rpc.isUp(node)) {
+      if (proof == Proof.NONE ? !holder.isResponsive(node) : !rpc.isUp(node)) {
         lostHolder = node;
         lapsesAt = Math.min(lapsesAt, rpc.now() + MILLISECONDS.toNanos(millisLeft));
       }

@@ -20,7 +20,7 @@ final class BlockedRetries {
   /** Too few of this shard's replicas answer. */
   private record CutOff(int shard) implements Obstacle {}
 
-  /** There is no stream to this node, but the replicas still honour its lease. */
+  /** This node is silent, but the replicas still honour its lease. */
   private record LostHolder(NodeId node) implements Obstacle {}
 
   private static final class Blocked {
@@ -86,7 +86,7 @@ final class BlockedRetries {
   private boolean isGone(Obstacle obstacle) {
     return switch (obstacle) {
       case CutOff(int shard) -> holder.replicasOf(shard).haveResponsiveMajority();
-      case LostHolder(NodeId node) -> rpc.isUp(node);
+      case LostHolder(NodeId node) -> holder.isResponsive(node);
     };
   }
 }

@@ -280,7 +280,7 @@ public final class EntityLocator {
         then.accept(lookupResult);
       } else if (obstacles.blockIfCutOff(retryLoop, name)) {
         return;
-      } else if (lostHolder != null && !rpc.isUp(lostHolder)) {
+      } else if (lostHolder != null && !entityHost.holder.isResponsive(lostHolder)) {
         obstacles.blockUntilLapse(retryLoop, lostHolder, lapsesAt);
       } else {
         retryLoop.retry();

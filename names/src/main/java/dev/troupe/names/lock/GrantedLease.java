@@ -24,12 +24,14 @@ final class GrantedLease {
   final long number;
   private final List<Grant> grants = new ArrayList<>(2);
   private long expiresAt;
+  private long renewedAt;
   private boolean isSilent;
 
   GrantedLease(NodeId node, long number, long expiresAt) {
     this.node = node;
     this.number = number;
     this.expiresAt = expiresAt;
+    renewedAt = expiresAt - LeaseTerms.AT_REPLICA;
   }
 
   boolean isLive(long now) {
@@ -39,7 +41,7 @@ final class GrantedLease {
   /** True once in each silence. */
   boolean fallsSilent(long now) {
     boolean was = isSilent;
-    isSilent = now - (expiresAt - LeaseTerms.AT_REPLICA) >= LeaseTerms.PROBABLY_DEAD;
+    isSilent = now - renewedAt >= LeaseTerms.PROBABLY_DEAD;
     return isSilent && !was && isLive(now);
   }
 
@@ -47,12 +49,17 @@ final class GrantedLease {
     return (int) Math.ceilDiv(expiresAt - now, MILLISECONDS.toNanos(1));
   }
 
-  /** Returns false if it is too late: some of its names may have gone to others by now. */
-  boolean renew(long now) {
+  /**
+   * Returns false if it is too late: some of its names may have gone to others by now. It never
+   * shortens the lease, since the holder may go by an earlier renewal.
+   */
+  boolean renew(long now, boolean isBrief) {
     if (!isLive(now)) {
       return false;
     }
-    expiresAt = now + LeaseTerms.AT_REPLICA;
+    renewedAt = now;
+    expiresAt =
+        Math.max(expiresAt, now + (isBrief ? LeaseTerms.BRIEF_AT_REPLICA : LeaseTerms.AT_REPLICA));
     isSilent = false;
     return true;
   }

@@ -145,7 +145,7 @@ final class Leases {
   }
 
   private void renew(Lease lease) {
-    var renew = new NamesMessage.Renew(lease.number, rpc.now());
+    NamesMessage.Renew renew = lease.nextRenewal(rpc.now());
     if (lease.isOpen()) {
       rpc.sendRoutinely(lease.replica, renew);
     } else {

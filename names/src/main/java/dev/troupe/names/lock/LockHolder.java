@@ -21,7 +21,7 @@ public final class LockHolder {
 
   /** For how many nanoseconds, by any clock, the grants of a valid hold are sure to stay. */
   public static final long GRANTS_OUTLAST_HOLDS =
-      (LeaseTerms.AT_REPLICA - LeaseTerms.AT_HOLDER) * 4 / 5;
+      (LeaseTerms.BRIEF_AT_REPLICA - LeaseTerms.BRIEF_AT_HOLDER) * 4 / 5;
 
   /** For how long the replicas reserve a name that has been {@linkplain #handOver handed over}. */
   public static final Duration RESERVATION = Duration.ofNanos(LeaseTerms.AT_REPLICA);

@@ -120,10 +120,11 @@ public final class LockReplica {
       newest.put(from, grantedLease);
       running.add(grantedLease);
     }
-    if (grantedLease.number == renew.lease() && grantedLease.renew(now)) {
+    if (grantedLease.number == renew.lease() && grantedLease.renew(now, renew.isBrief())) {
       settlement.onRenewalsUntil(now + LeaseTerms.AT_REPLICA);
       long view = rpc.view().number();
-      rpc.sendRoutinely(from, new NamesMessage.Renewed(renew.lease(), renew.sentAt(), view));
+      rpc.sendRoutinely(
+          from, new NamesMessage.Renewed(renew.lease(), renew.sentAt(), view, renew.isBrief()));
     } else {
       rpc.sendUrgently(from, new NamesMessage.Expired(renew.lease()));
     }

@@ -8,11 +8,14 @@ import java.util.List;
  * travels in batches.
  */
 public sealed interface NamesMessage {
-  /** Opens or extends a lease. {@code sentAt} is by the holder's clock, and only echoed. */
-  record Renew(long lease, long sentAt) implements NamesMessage {}
+  /**
+   * Opens or extends a lease, by the shorter term if it {@code isBrief}. {@code sentAt} is by the
+   * holder's clock, and only echoed.
+   */
+  record Renew(long lease, long sentAt, boolean isBrief) implements NamesMessage {}
 
   /** The replica, whose newest view is {@code view}, keeps the lease's grants for another term. */
-  record Renewed(long lease, long sentAt, long view) implements NamesMessage {}
+  record Renewed(long lease, long sentAt, long view, boolean isBrief) implements NamesMessage {}
 
   /** The lease has run out, and its grants are void. */
   record Expired(long lease) implements NamesMessage {}

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The relays of one kind of topic on this node. Thread-safe. */
 public final class RelayKind {
+  /** A node tells so many subscribers within a second, also during a recovery. */
+  private static final long MOST_TOLD_LATE = 16_384L * Runtime.getRuntime().availableProcessors();
+
   final String name;
   final DeliveryEngine engine;
   final TopicLinks links;
@@ -127,6 +130,16 @@ public final class RelayKind {
     long left =
         TopicTiming.SUSPEND_AFTER - TimeUnit.MILLISECONDS.toNanos(Math.max(0, silentMillis));
     return engine.clock().after(Math.max(0, left), () -> engine.execute(WorkClass.SIGNAL, task));
+  }
+
+  /**
+   * Whether the readers of a silent owner need not be told at once. Only a durable topic goes on in
+   * its epoch, and several silent nodes may be a cut. Too many readers could not be told in time.
+   */
+  boolean mayAwaitNextOwner() {
+    return links.isDurable(name)
+        && names.silentMembers() <= 1
+        && table.subscriberCount() <= MOST_TOLD_LATE * links.count();
   }
 
   Update<Object> open(String id, TopicEntry entry) {

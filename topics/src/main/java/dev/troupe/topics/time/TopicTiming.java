@@ -13,6 +13,12 @@ public final class TopicTiming {
    */
   public static final long SUSPEND_AFTER = Duration.ofSeconds(2).toNanos();
 
+  /**
+   * From a link's long silence until its readers are told, if the next owner is likely to have
+   * their topics by then. The rest of the promised 5 s is for telling them.
+   */
+  public static final long AWAIT_NEXT_OWNER = Duration.ofMillis(1250).toNanos();
+
   /** Nobody is live before the first attachment, and that may have to wait behind a recovery. */
   public static final long SUSPEND_NEW_AFTER = Duration.ofMillis(4500).toNanos();
 

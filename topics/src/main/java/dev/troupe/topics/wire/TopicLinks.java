@@ -178,6 +178,11 @@ public final class TopicLinks {
     return byNode.get(node);
   }
 
+  /** How many {@link #nodes} there are. */
+  public int count() {
+    return byNode.size();
+  }
+
   /** The nodes within reach, this one included, in the order of their names. */
   public List<NodeId> nodes() {
     return byNode.keySet().stream().sorted(Comparator.comparing(NodeId::name)).toList();

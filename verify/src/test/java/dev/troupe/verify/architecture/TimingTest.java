@@ -153,20 +153,34 @@ class TimingTest {
   @Test
   void aHolderGivesUpBeforeItsReplicaDoesThoughItsClockIsATenthSlower() {
     assertThat(LeaseTerms.AT_HOLDER * 10 / 9).isLessThan(LeaseTerms.AT_REPLICA);
+    assertThat(LeaseTerms.BRIEF_AT_HOLDER * 10 / 9).isLessThan(LeaseTerms.BRIEF_AT_REPLICA);
+  }
+
+  @Test
+  void aBriefLeaseOutlastsThePromisedStall() {
+    assertThat(ofMillis(1500).plusNanos(LeaseTerms.BETWEEN_RENEWALS + 2 * Timing.TICK))
+        .isLessThan(ofNanos(LeaseTerms.BRIEF_AT_HOLDER));
+  }
+
+  @Test
+  void readersThatAwaitANextOwnerOutwaitItsLeaseAndAreStillToldInTime() {
+    assertThat(ofNanos(Timing.LONG_SILENCE + Timing.TICK + TopicTiming.AWAIT_NEXT_OWNER))
+        .isGreaterThan(LEASE)
+        .isLessThan(SIGNAL_IS_DUE.minus(SLACK));
   }
 
   @Test
   void aLeaseOutlastsTheReplacementOfAConnection() {
     long replaced = Timing.SILENCE + Timing.TICK + Timing.PEERS_REDIAL;
 
-    assertThat(replaced + 2 * LeaseTerms.BETWEEN_RENEWALS).isLessThan(LeaseTerms.AT_HOLDER);
+    assertThat(replaced + 2 * LeaseTerms.BETWEEN_RENEWALS).isLessThan(LeaseTerms.BRIEF_AT_HOLDER);
   }
 
   @Test
   void nodesThatDiedTogetherAreNotMadeEachOthersNextOwners() {
     assertThat(LeaseTerms.PROBABLY_DEAD)
         .isGreaterThan(LeaseTerms.UNRESPONSIVE + LeaseTerms.BETWEEN_RENEWALS)
-        .isLessThan(LeaseTerms.AT_REPLICA);
+        .isLessThan(LeaseTerms.BRIEF_AT_REPLICA);
   }
 
   @Test
