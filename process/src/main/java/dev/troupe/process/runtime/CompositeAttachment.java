@@ -32,6 +32,9 @@ record CompositeAttachment(List<Attachment> all) implements Attachment {
   }
 
   static @Nullable Attachment without(@Nullable Attachment held, Attachment removed) {
+    if (held == removed) {
+      return null;
+    }
     List<Attachment> rest = listOf(held).stream().filter(each -> each != removed).toList();
     return switch (rest.size()) {
       case 0 -> null;

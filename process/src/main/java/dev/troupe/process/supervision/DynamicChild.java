@@ -30,9 +30,6 @@ final class DynamicChild<K, M> {
   /** Null while it has no process. Only {@link ChildTable} sets it. */
   @Nullable Pid<M> pid;
 
-  /** The next child in this one's bucket of the {@link ChildTable}. */
-  @Nullable DynamicChild<K, M> next;
-
   private @Nullable Transition<M> transition;
   private @Nullable History history;
   private boolean everStarted;

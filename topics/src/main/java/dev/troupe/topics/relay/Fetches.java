@@ -47,7 +47,11 @@ final class Fetches {
     }
 
     int enoughBytes() {
-      return waiters.stream().mapToInt(PageWaiter::enoughBytes).max().orElse(1);
+      int most = 1;
+      for (PageWaiter waiter : waiters) {
+        most = Math.max(most, waiter.enoughBytes());
+      }
+      return most;
     }
 
     WorkClass workClass() {

@@ -13,6 +13,7 @@ import dev.troupe.topics.Subscription;
 import dev.troupe.topics.Update;
 import dev.troupe.topics.wire.TopicEntry;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +87,8 @@ abstract sealed class RelaySubscriber extends Watch implements Subscription
       return false;
     }
     index = place;
-    name = joined.kind.engine.labelsOf(process).stream().findFirst().orElse(null);
+    List<String> labels = joined.kind.engine.labelsOf(process);
+    name = labels.isEmpty() ? null : labels.getFirst();
     process.watch(this);
     return true;
   }
