@@ -62,7 +62,7 @@ final class OpenStream implements Stream {
   private long sentAt;
   private long heardAt;
   private long heardAtLastTick;
-  private int silentTicks;
+  private volatile int silentTicks;
   private long answeredAt;
   private long warnedAt;
   private boolean isWarned;
@@ -437,11 +437,17 @@ final class OpenStream implements Stream {
     }
   }
 
+  @Override
+  public boolean isFallingSilent() {
+    return silentTicks >= Timing.LONG_SILENCE / Timing.TICK / 2;
+  }
+
   /** In ticks, so that this node's own pause does not count. */
   private void countSilence() {
-    silentTicks = heardAt == heardAtLastTick ? silentTicks + 1 : 0;
+    int ticks = heardAt == heardAtLastTick ? silentTicks + 1 : 0;
+    silentTicks = ticks;
     heardAtLastTick = heardAt;
-    if (silentTicks == Timing.LONG_SILENCE / Timing.TICK) {
+    if (ticks == Timing.LONG_SILENCE / Timing.TICK) {
       Arrays.stream(receivers).filter(Objects::nonNull).forEach(Receiver::onLongSilence);
     }
   }

@@ -41,6 +41,14 @@ public interface Stream {
     return 0;
   }
 
+  /**
+   * Whether the peer has not been heard for half of a {@linkplain Receiver#onLongSilence long
+   * silence}.
+   */
+  default boolean isFallingSilent() {
+    return false;
+  }
+
   /** Whether senders should hold back. Cheap enough to ask at every send; false once ended. */
   boolean isCongested(Lane lane);
 

@@ -40,7 +40,7 @@ final class ClusterStability {
   private final NamesRpc rpc;
   private final LockHolder holder;
   private long from;
-  private volatile List<NodeId> missed = List.of();
+  private List<NodeId> missed = List.of();
   private long changedAt;
   private long nextQuestion;
 
@@ -82,11 +82,6 @@ final class ClusterStability {
   /** The name of the member that is missed, if the ledger is believed without it. */
   Set<String> dispensable() {
     return !prevails() && prevailsButForOne() ? Set.of(missed.getFirst().name()) : Set.of();
-  }
-
-  /** Thread-safe. */
-  int missedCount() {
-    return missed.size();
   }
 
   /** The names of the members that are out of touch with this node. */

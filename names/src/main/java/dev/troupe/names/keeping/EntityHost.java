@@ -323,11 +323,6 @@ public final class EntityHost {
     return isOnlyHost;
   }
 
-  /** See {@link dev.troupe.names.resource.Resources#silentMembers}. Thread-safe. */
-  public int silentMembers() {
-    return calm.missedCount();
-  }
-
   boolean isClosing() {
     return closing;
   }

@@ -47,9 +47,6 @@ public interface Resources {
   /** Whether a member that is out of reach is known to have held no name a moment ago. */
   boolean hasLapsed(NodeId member);
 
-  /** How many members have not answered this node for a second. */
-  int silentMembers();
-
   /**
    * Has a kept process started unless it runs or rests, also if this node has not declared its
    * kind. Such starts are paced like those of a recovery.

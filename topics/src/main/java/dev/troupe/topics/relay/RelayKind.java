@@ -138,7 +138,7 @@ public final class RelayKind {
    */
   boolean mayAwaitNextOwner() {
     return links.isDurable(name)
-        && names.silentMembers() <= 1
+        && !links.areSeveralSilent()
         && table.subscriberCount() <= MOST_TOLD_LATE * links.count();
   }
 

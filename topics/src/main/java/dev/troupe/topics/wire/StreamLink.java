@@ -281,6 +281,10 @@ final class StreamLink implements Link, Receiver {
         .forEach(number -> engine.execute(() -> onAnswer(number, new TopicAnswer.Unknown())));
   }
 
+  boolean isFallingSilent() {
+    return stream.isFallingSilent();
+  }
+
   boolean peerHasHeardOfDrain() {
     return peerHasHeardOfDrain;
   }

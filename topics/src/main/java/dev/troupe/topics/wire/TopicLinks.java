@@ -178,6 +178,15 @@ public final class TopicLinks {
     return byNode.get(node);
   }
 
+  /** Whether more than one node within reach has not been heard for a second. */
+  public boolean areSeveralSilent() {
+    int silent = 0;
+    for (Link link : byNode.values()) {
+      silent += link instanceof StreamLink other && other.isFallingSilent() ? 1 : 0;
+    }
+    return silent > 1;
+  }
+
   /** How many {@link #nodes} there are. */
   public int count() {
     return byNode.size();
