@@ -48,6 +48,10 @@ existingSecret: ""
 # turn it off after the first deploy.
 found: true
 
+# Before a pod stops, it waits so long at most for 'troupe status' to exit with 0. Allow for a node to fetch all that it
+# has missed. Set it to 0 for a deploy that is to cure a problem.
+waitForStatusSeconds: 1800
+
 # Lets several nodes run on one machine, for a trial on a small cluster. It is off because one disk could then
 # hold all three copies of a write (journal/deploying.md).
 shareMachines: false

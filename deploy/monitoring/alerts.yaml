@@ -15,7 +15,7 @@ groups:
       - alert: TroupeShardsStopped
         expr: troupe_shards_stopped > 0
         labels: {severity: critical}
-        annotations: {summary: "Acknowledged writes may be lost, and their shards wait. Run troupe status, and then troupe accept-loss."}
+        annotations: {summary: "Acknowledged writes may be lost, and their shards wait. Run troupe status, and then troupe recover."}
       - alert: TroupeHasNoLeader
         expr: troupe_leader_known == 0
         for: 1m
@@ -46,6 +46,29 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Topics are not exported, and fill the disk. 'troupe status' names them, and the node's log says why."}
+      - alert: TroupeExportBehind
+        expr: troupe_export_lag_seconds > 300
+        labels: {severity: warning}
+        annotations: {summary: "The exporter is over five minutes behind. It is too slow, or it fails."}
+      - alert: TroupeDiskFilling
+        expr: troupe_logs_disk_bytes > 0.8 * troupe_logs_disk_limit_bytes or troupe_disk_free_bytes < 0.15 * troupe_disk_size_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The node will soon refuse posts. Give it more disk or log-disk-mb, keep less, or add nodes."}
+      - alert: TroupeLogUnread
+        expr: troupe_console_blocked == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Nobody reads the node's log, so its lines are dropped. Look at the collector."}
+      - alert: TidewireNearlyFull
+        expr: tidewire_connections > 0.6 * tidewire_connections_limit
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The nodes could not take over the clients of a lost zone. Raise the limit on open files, or add nodes."}
+      - alert: TroupePostsStopped
+        expr: sum by (job) (rate(troupe_topics_published_total[5m])) == 0 and sum by (job) (rate(troupe_topics_published_total[1h])) > 1
+        labels: {severity: critical}
+        annotations: {summary: "A busy cluster has accepted nothing for five minutes. Run troupe status."}
       - alert: TroupeWritesFailing
         expr: increase(troupe_writes_total{outcome!="acknowledged"}[2m]) > 0
         for: 5m

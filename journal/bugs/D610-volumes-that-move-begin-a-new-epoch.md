@@ -6,8 +6,6 @@
 
 **Cause.** Without an orderly stop, only the same machine can show that it has the very folder. So all three count as lost, the view records that, and the record begins a new epoch.
 
-**Why it is open.** A moved volume and a snapshot of it look the same. To trust them would let restored snapshots give positions again within one epoch, in silence, which is worse than a needless gap. Only an operator knows which they are, and `confirm` has no way to say so. No fix was built.
+**Fix.** A moved volume and a snapshot of it look the same. To trust them would let restored snapshots give positions again within one epoch, in silence, which is worse than a needless gap. So an operator says which they are, with `recover --moved`. A start that has not been admitted then shows the same evidence as after an orderly stop, but only if its folder has run the last start and its store has not changed since. It stays in doubt about its last writes, as after any crash.
 
-A recorded loss now [stops its shard](D5-putting-back-three-folders-loses-writes.md#a-loss-that-is-on-record-stops-its-shard), so this also needs `accept-loss`.
-
-**Test.** `CopiesStoriesTest#soundVolumesThatComeBackOnOtherMachinesKeepTheEpoch` is marked.
+**Tests.** `CopiesStoriesTest#soundVolumesThatComeBackOnOtherMachinesKeepTheEpoch` was marked. Its operator now gives that word in place of `confirm`, since no node can pass it otherwise. `RecoverTest` has both cases on real nodes.

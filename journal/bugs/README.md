@@ -463,7 +463,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D607](D607-the-folder-above-a-store-is-not-synced.md). The folder above a store is not synced
 - [D608](D608-down-hides-the-risk-to-logs.md). `down` hides the risk to the logs of a cluster of three
 - [D609](D609-a-drain-beside-a-death-never-ends.md). A drain beside a death never ends
-- [D610](D610-volumes-that-move-begin-a-new-epoch.md). Volumes that move in a crash of all begin a new epoch (*open*)
+- [D610](D610-volumes-that-move-begin-a-new-epoch.md). Volumes that move in a crash of all begin a new epoch
 - [D615](D615-a-failed-drain-scales-down.md). A drain that fails still scales down to two disks
 - [D616](D616-a-false-loss-after-down.md). Two lost disks are taken for a loss after a `down`
 - [D617](D617-a-drain-beside-two-deaths-never-ends.md). A drain beside two deaths never ends
@@ -537,7 +537,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [C736](C736-a-protobuf-enum-goes-by-javas-names.md). A protobuf enum in a record goes by Java's names
 - [C740](C740-a-sorted-collection-arrives-as-another.md). With Kotlin on the class path, a sorted collection arrives as another
 - [C741](C741-an-added-collection-is-null-in-an-element.md). A `Collection` that is added to an element or key reads as null
-- [D742](D742-the-chart-does-not-wait-for-status.md). The chart's rolling update does not wait for `status` (*open*)
+- [D742](D742-the-chart-does-not-wait-for-status.md). The chart's rolling update does not wait for `status`
 - [N750](N750-a-stopped-worker-loses-its-sends.md). A process that is ended from outside loses its sends by name
 - [N751](N751-ended-entities-run-again.md). Entities that have ended run again
 - [N752](N752-a-closing-node-revives-ended-entities.md). A closing node revives entities that have ended

@@ -28,7 +28,11 @@ data:
     api=/etc/troupe/kubernetes
     replicas=$(curl --silent --show-error --fail --max-time 10 --retry 2 --cacert $api/ca.crt --oauth2-bearer "$(cat $api/token)" \
       "${KUBERNETES_URL:?}/apis/apps/v1/namespaces/{{ .Release.Namespace }}/statefulsets/{{ $name }}/scale" |
-      tr -d ' \n' | sed -n 's/.*"spec":{"replicas":\([0-9]*\).*/\1/p')
+      tr -d ' \n' | sed -n 's/.*"spec":{"replicas":\([0-9]*\).*/\1/p; s/.*"spec":{}.*/0/p')
     if [ "${replicas:-0}" -ge 3 ] && [ "${TROUPE_NODE_NAME##*-}" -ge "$replicas" ]; then
       exec troupe drain "$TROUPE_NODE_NAME"
+    fi
+    # Kubernetes has only waited until the last pod was ready, which comes before it has its data.
+    if [ "$replicas" != 0 ]; then
+      troupe status --wait {{ int .Values.waitForStatusSeconds }} || true
     fi

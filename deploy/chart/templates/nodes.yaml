@@ -25,8 +25,8 @@ spec:
     spec:
       {{- include "troupe.pod" . | nindent 6 }}
       serviceAccountName: {{ .Release.Name }}
-      # Ten minutes to leave, and two to stop.
-      terminationGracePeriodSeconds: 750
+      # Ten minutes to leave, or the wait for status, and two to stop.
+      terminationGracePeriodSeconds: {{ add 150 (max 600 (int .Values.waitForStatusSeconds)) }}
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
@@ -84,9 +84,9 @@ spec:
             {{- end }}
             - {name: nodes, containerPort: 7400}
             - {name: admin, containerPort: 7500}
-          # A node may convert its data folder before it answers.
-          startupProbe: {httpGet: {path: /live, port: admin}, periodSeconds: 2, timeoutSeconds: 5, failureThreshold: 900}
-          livenessProbe: {httpGet: {path: /live, port: admin}, periodSeconds: 10, timeoutSeconds: 5, failureThreshold: 6}
+          # A node may convert its data folder before it answers. One that is not live does not wait for status.
+          startupProbe: {httpGet: {path: /live, port: admin}, periodSeconds: 2, timeoutSeconds: 5, failureThreshold: 900, terminationGracePeriodSeconds: 30}
+          livenessProbe: {httpGet: {path: /live, port: admin}, periodSeconds: 10, timeoutSeconds: 5, failureThreshold: 6, terminationGracePeriodSeconds: 30}
           readinessProbe: {httpGet: {path: {{ quote .Values.readyPath }}, port: clients}, periodSeconds: 2, timeoutSeconds: 5}
           lifecycle:
             preStop: {exec: {command: [sh, /etc/troupe/config/before-stop.sh]}}

@@ -107,4 +107,4 @@ def restart_advice(r, control):
 def late_non_voter(r, control):
     small(r, 10); ns = r.found(7); d = Data(r, keys=8); d.delay = (2, 10); assert r.well(); d.fill(); d.load(2); table = r.troupe('status', at=ns[0])[1]
     rest = [n for n in ns if re.search(rf'(?m)^{n.name} .* yes ', table)]; each(Node.kill, ns); r.start(rest, secs=25); time.sleep(25); text = r.admin('status', at=rest[0])[1]
-    r.admin('down', '--yes', *re.search(r"bin/troupe down ([^']*)'", text)[1].split(), at=rest[0]); each(Node.ready, rest); ok = r.well(); d.stop(); return bool(d.check()) | bool(d.unheard()) or not ok
+    r.admin('down', '--yes', *re.search(r"bin/troupe (?:down|recover) ([^']*)'", text)[1].split(), at=rest[0]); each(Node.ready, rest); ok = r.well(); d.stop(); return bool(d.check()) | bool(d.unheard()) or not ok

@@ -145,7 +145,7 @@ final class ClusterJoin {
 
   private void forgetFounders() {
     try {
-      folder.forgetFounders();
+      folder.forgetBeginnings();
     } catch (IOException failure) {
       LOG.warn("Node {} could not remove its founding mark", name, failure);
     }

@@ -34,6 +34,7 @@ final class DataFolder implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final String OWNER = "owner";
   private static final String FOUNDERS = "founders";
+  private static final String RESTORED = "restored";
   private static final String ID = "id";
   private static final String STOPPED = "stopped";
   private static final String VOUCHED = "vouched";
@@ -115,7 +116,13 @@ final class DataFolder implements AutoCloseable {
   /** Lets another owner claim it, with all that it holds. */
   void passTo(String owner) throws IOException {
     FolderPulse.forgetOthers(new FileDisk(path.resolve("membership")));
+    write(RESTORED, "");
     write(OWNER, owner);
+  }
+
+  /** Whether it was passed on, and no start has been a member since. */
+  boolean isRestored() {
+    return Files.exists(path.resolve(RESTORED));
   }
 
   /** The folder of shared state. */
@@ -193,7 +200,9 @@ final class DataFolder implements AutoCloseable {
     return read(FOUNDERS).map(Integer::parseInt);
   }
 
-  void forgetFounders() throws IOException {
+  /** The node is a member, so it is neither about to found a cluster nor being restored. */
+  void forgetBeginnings() throws IOException {
+    Files.deleteIfExists(path.resolve(RESTORED));
     Files.deleteIfExists(path.resolve(FOUNDERS));
   }
 

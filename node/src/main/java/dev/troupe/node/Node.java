@@ -201,6 +201,9 @@ public interface Node extends Processes, Names, Persistence, PubSub, AutoCloseab
   /** The node's meters, for a registry of your own: {@code node.metrics().bindTo(registry)}. */
   MeterBinder metrics();
 
+  /** Adds meters of your own to those, and so to the admin endpoint's {@code /metrics}. */
+  void addMetrics(MeterBinder meters);
+
   /** This node as the live picture shows it. It completes within a second, and never fails. */
   CompletableFuture<Portrait> portrait();
 

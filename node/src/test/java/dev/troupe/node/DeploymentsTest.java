@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Pid;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -24,6 +23,8 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a node meets in launchers, containers and under a manager of certificates. */
 class DeploymentsTest {
@@ -56,7 +57,6 @@ class DeploymentsTest {
 
   /** It reads the chart: Kubernetes must not roll the pods, or something must ask for status. */
   @Test
-  @KnownBug("D742")
   void theChartWaitsForStatusBetweenTwoRestarts() throws Exception {
     var chart = new StringBuilder();
     try (var templates = Files.newDirectoryStream(Path.of("../deploy/chart/templates"))) {
@@ -66,6 +66,31 @@ class DeploymentsTest {
     }
 
     assertThat(chart).containsPattern("type: OnDelete|troupe,? status|/api/status");
+  }
+
+  /** D742. It runs the chart's hook, beside stand-ins for Kubernetes and the node. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"\"replicas\":6|status --wait 9", "\"replicas\":4|drain chat-4", "''|''"})
+  void aPodWaitsForStatusUnlessItLeavesOrAllStop(String spec, String command) throws Exception {
+    String config = Files.readString(Path.of("../deploy/chart/templates/config.yaml"));
+    String hook = config.split("before-stop.sh: \\|", 2)[1].replaceAll("\\{\\{.*?}}", "9");
+    String standIns =
+        "cat() { :; }; curl() { echo '{\"spec\":{%s}}'; }; troupe() { echo \"$@\"; }"
+            .formatted(spec);
+    var shell =
+        new ProcessBuilder(
+            "sh",
+            "-c",
+            standIns
+                + hook.replace(
+                    "exec troupe drain \"$TROUPE_NODE_NAME\"",
+                    "troupe drain \"$TROUPE_NODE_NAME\"; exit"));
+    shell.environment().putAll(Map.of("KUBERNETES_URL", "unused", "TROUPE_NODE_NAME", "chat-4"));
+
+    assertThat(shell.redirectErrorStream(true).start().inputReader().readAllAsString().strip())
+        .isEqualTo(command);
   }
 
   /** D271. */

@@ -15,4 +15,13 @@ public interface Exporter<E> {
    *     a message that its node cannot decode, a topic waits for a node that can.
    */
   void export(List<Event<E>> events) throws Exception;
+
+  /**
+   * Takes messages that an operator has asked for with {@code bin/troupe export}. Override it if a
+   * part of the export must not be repeated, such as a notification. These batches have no gaps,
+   * and come between the others, so a topic's old messages can follow its new ones.
+   */
+  default void exportAgain(List<Event<E>> events) throws Exception {
+    export(events);
+  }
 }

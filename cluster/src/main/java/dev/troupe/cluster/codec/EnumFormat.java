@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The encoding of one enum. */
 final class EnumFormat extends NamedFormat {
@@ -41,6 +42,11 @@ final class EnumFormat extends NamedFormat {
 
   IntStream hashes() {
     return Arrays.stream(hashes);
+  }
+
+  /** Null unless it has a constant with this hash. */
+  @Nullable String nameOf(int hash) {
+    return has(hash) ? ((Enum<?>) constants[ordinalOf(hash)]).name() : null;
   }
 
   /** Whether it has a constant with this hash. */

@@ -166,6 +166,10 @@ final class RecordFormat extends NamedFormat {
     return Objects.requireNonNull(components.get(tag)).type();
   }
 
+  Component field(int tag) {
+    return Objects.requireNonNull(components.get(tag));
+  }
+
   String nameOf(int tag) {
     return type.getSimpleName() + "." + Objects.requireNonNull(components.get(tag)).name();
   }

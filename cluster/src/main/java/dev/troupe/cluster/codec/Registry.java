@@ -68,6 +68,10 @@ final class Registry {
     }
   }
 
+  synchronized List<NamedFormat> all() {
+    return admitted.values().stream().distinct().toList();
+  }
+
   NamedFormat get(int id) {
     NamedFormat format = find(id);
     if (format == null) {

@@ -76,6 +76,10 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
   private final Handover handover;
   private long confirmedAt;
   private Optional<NodeId> predecessor = Optional.empty();
+
+  /** The start whose very folder an operator says that this is. */
+  private Optional<Long> vouchedFor = Optional.empty();
+
   private Requests requests = Requests.NONE;
   private volatile boolean hasOldFolder;
   private boolean hasWholeDisk = true;
@@ -199,6 +203,30 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
   public void confirm() {
     host.execute(
         () -> host.schedule(MembershipTiming.ABSENT_AFTER, () -> confirmedAt = host.nanoTime()));
+  }
+
+  /**
+   * Like {@link #confirm}, and takes the operator's word too that the data folder is the very one
+   * that the last start has left on another machine. If it is in fact a snapshot, lost writes go
+   * unreported. It has no effect on a start that has been admitted.
+   */
+  public void confirmMoved() {
+    confirm();
+    host.execute(() -> host.schedule(MembershipTiming.ABSENT_AFTER, this::adoptLastStart));
+  }
+
+  /** A folder that has not run that start, or whose store has changed since, is still another. */
+  private void adoptLastStart() {
+    Agreement known = agreements.known();
+    if (isActive()
+        && standing.published() == 0
+        && known.view().members().get(host.self().name()) instanceof Member last
+        && starts.include(last.id())
+        && known.locations().get(last.id()) instanceof NodeLocation there
+        && there.lineage() == pulses.own().lineage()) {
+      vouchedFor = Optional.of(last.id().incarnation());
+      predecessor = Optional.of(last.id());
+    }
   }
 
   @Override
@@ -458,7 +486,9 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
   private Evidence evidence() {
     boolean confirmed = host.nanoTime() - confirmedAt < CONFIRMED_FOR.toNanos();
     return new Evidence(
-        platform.location().with(pulses.own().lineage()), platform.stopped(), confirmed);
+        platform.location().with(pulses.own().lineage()),
+        vouchedFor.or(platform::stopped),
+        confirmed);
   }
 
   private CompletableFuture<Void> asStep(Supplier<CompletableFuture<Void>> request) {

@@ -27,6 +27,7 @@ final class Notices {
           Optional.empty(),
           Optional.of("its disk"),
           List.of(),
+          List.of(),
           false);
   private long quietSince;
   private long foreignerNotedAt;
@@ -59,6 +60,7 @@ final class Notices {
             known.voters(),
             leader,
             waitingFor,
+            List.copyOf(known.view().members().values()),
             known.removed(),
             diskFailing);
     if (waitingFor.isEmpty()) {

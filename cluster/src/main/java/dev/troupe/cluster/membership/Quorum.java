@@ -38,9 +38,9 @@ record Quorum(Agreement base, Set<String> declared, List<Address> seeds, int exp
     if (!keepers.isEmpty()) {
       return Optional.of(
           ("the voters %s, whose disks may have the only copy of what was last acknowledged;"
-                  + " start them, or run 'bin/troupe down %s' if they are gone for good."
+                  + " start them. If they are gone for good, 'bin/troupe status' says what to do."
                   + " A node that runs another release seems gone too, so upgrade it instead")
-              .formatted(keepers, String.join(" ", keepers)));
+              .formatted(keepers));
     }
     List<String> doubted = doubtedVoters(present, shown);
     if (doubted.size() >= base.majority()) {

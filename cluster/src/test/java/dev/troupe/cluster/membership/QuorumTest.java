@@ -18,6 +18,7 @@ class QuorumTest {
         new Agreement(1, 1, List.of(new NodeId("a", 1)), List.of(), view, Map.of(), List.of());
 
     assertThat(new Quorum(base, Set.of(), List.of(), 0).missing(List.of(), Map.of()).orElseThrow())
-        .contains("troupe down a", "another release");
+        .contains("[a]", "troupe status", "another release")
+        .doesNotContain("troupe down");
   }
 }

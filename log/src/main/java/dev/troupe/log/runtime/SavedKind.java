@@ -22,10 +22,10 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
   private static final Logger LOG = LoggerFactory.getLogger(LogService.class);
 
   final S initial;
+  final Class<S> type;
   private final LogContext logContext;
   private final String kind;
   private final Codec codec;
-  private final Class<S> type;
   private final boolean holdsNotes;
 
   SavedKind(
@@ -74,7 +74,7 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
     } catch (DecodeException unreadable) {
       throw problem(
           id,
-          "cannot be read as a %s, and is left as it is. Run a version that can read it"
+          "cannot be read as a %s, and is left as it is. Run a version that can read it, or mend it with 'bin/troupe saved'"
               .formatted(type.getName()),
           unreadable);
     }

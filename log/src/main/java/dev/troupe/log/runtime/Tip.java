@@ -108,6 +108,11 @@ public final class Tip {
     return shownAfter(stored(offset));
   }
 
+  /** How many records lie above one offset and up to another, whatever leaps are between. */
+  public long countBetween(long after, long through) {
+    return stored(through) - stored(after);
+  }
+
   /** The offset of the record that lies so many below the last of the earlier epochs. */
   public long earlierBy(long records) {
     return shown(epoch.began() - records);

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.view.View;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -249,7 +248,6 @@ class CopiesStoriesTest extends RecordsStories {
   }
 
   @Test
-  @KnownBug("D610")
   void soundVolumesThatComeBackOnOtherMachinesKeepTheEpoch() {
     start(3);
     HeldLog log = open(cluster.machine(0), ID);
@@ -261,7 +259,7 @@ class CopiesStoriesTest extends RecordsStories {
       Machine successor = simulation.replace(machine);
       successor.restoreSnapshotOf(machine);
       successor.start();
-      successor.node().part(Membership.class).confirm();
+      successor.node().part(Membership.class).confirmMoved();
     }
     cluster.awaitReady();
 

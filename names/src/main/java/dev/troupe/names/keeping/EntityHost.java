@@ -154,6 +154,13 @@ public final class EntityHost {
     }
   }
 
+  /** Gives the name up as if its lease had run out, so that its resource is made anew. */
+  public void reload(String name) {
+    if (directory.get(name) instanceof Activation activation) {
+      activation.onLost();
+    }
+  }
+
   /** Whether this node holds the name, and has its resource. */
   public boolean hasResource(String name) {
     return directory.get(name) instanceof Activation activation

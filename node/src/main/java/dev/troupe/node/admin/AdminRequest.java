@@ -6,6 +6,9 @@ import java.util.Optional;
 
 /** A command of {@code /api/}, with its query. */
 record AdminRequest(String command, Map<String, String> arguments) {
+  /** The argument that stands for the body of an HTTP request. */
+  static final String BODY = "body";
+
   private static final int DEFAULT_LIMIT = 20;
   private static final int MOST = 1000;
 

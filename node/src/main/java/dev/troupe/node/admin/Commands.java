@@ -13,12 +13,14 @@ import dev.troupe.node.inspect.ProcessTree;
 import dev.troupe.node.inspect.Refusal;
 import dev.troupe.node.inspect.Revival;
 import dev.troupe.node.inspect.Risk;
+import dev.troupe.node.inspect.StoredList;
 import dev.troupe.node.inspect.Top;
 import dev.troupe.node.inspect.Value;
 import dev.troupe.node.inspect.Vitals;
 import dev.troupe.node.inspect.Whereabouts;
 import dev.troupe.node.picture.Portrait;
 import dev.troupe.node.time.NodeTiming;
+import dev.troupe.process.Bytes;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -38,16 +40,33 @@ import org.slf4j.LoggerFactory;
 public final class Commands implements AutoCloseable {
   /** Those that change something. */
   static final Set<String> ORDERS =
-      Set.of("drain", "down", "confirm", "accept-loss", "found", "revive", "revive-here");
+      Set.of(
+          "drain",
+          "down",
+          "confirm",
+          "accept-loss",
+          "found",
+          "revive",
+          "revive-here",
+          "saved-set",
+          "saved-clear",
+          "reload-here",
+          "export",
+          "moved",
+          "moved-here",
+          "recovered",
+          "recovered-here");
 
   private static final Logger LOG = LoggerFactory.getLogger(Commands.class);
   private static final Duration FOR_EVERYONE = Duration.ofSeconds(3);
+  private static final Duration FOR_A_CENSUS = Duration.ofSeconds(20);
   private static final int MOST_AT_ONCE = 16;
 
   private final InspectedNode subject;
   private final Supplier<CompletableFuture<Void>> retirement;
   private final IntFunction<CompletableFuture<Void>> founding;
   private final ProcessCensus census;
+  private final StoredCommands stored;
   private final AdminRelay relay;
   private final Threads threads = new Threads(MOST_AT_ONCE, "troupe-admin-relay");
 
@@ -66,6 +85,7 @@ public final class Commands implements AutoCloseable {
     this.retirement = retirement;
     this.founding = founding;
     census = new ProcessCensus(subject.engine());
+    stored = new StoredCommands(subject, this::tellAll);
     relay =
         hosts.install(
             AdminRelay.NAME, AdminRelay.Message.class, host -> new AdminRelay(host, this::serve));
@@ -117,6 +137,7 @@ public final class Commands implements AutoCloseable {
       case "portrait" -> Painter.paint(subject).join();
       case "picture" -> Map.of("nodes", portraits());
       case "top" -> top(request.optional("by").orElse("mailbox"), request.limit());
+      case "top-of-all" -> topOfAll(request);
       case "tree" ->
           ProcessTree.of(
               census,
@@ -126,6 +147,18 @@ public final class Commands implements AutoCloseable {
       case "inspect" -> Inspection.of(census, number(request));
       case "whereis" -> Whereabouts.of(subject, request.required("name"));
       case "get" -> Value.of(subject, request.required("key"), request.limit());
+      case "kinds" -> StoredList.Kinds.of(subject);
+      case "list" -> stored.list(request);
+      case "saved" -> stored.get(request);
+      case "saved-set" -> stored.set(request);
+      case "saved-clear" -> stored.replace(request, Bytes.EMPTY);
+      case "reload-here" -> stored.reloadHere(request);
+      case "export" -> stored.export(request);
+      case "remains" -> survey().remains();
+      case "moved" -> tellAll(AdminRequest.of("moved-here"));
+      case "moved-here" -> confirmMoved();
+      case "recovered" -> tellAll(AdminRequest.of("recovered-here"));
+      case "recovered-here" -> subject.restoration().end();
       case "risk" -> risk(request);
       case "revive" -> revive(request.required("name"));
       case "revive-here" -> reviveHere(request.required("name"));
@@ -143,8 +176,24 @@ public final class Commands implements AutoCloseable {
       case "mailbox" -> Top.byMailbox(census, limit);
       case "messages" -> Top.byMessages(census, limit);
       case "restarts" -> Top.byRestarts(census, limit);
-      default -> throw Refusal.invalid("Sort by mailbox, messages or restarts, not '" + by + "'");
+      case "busy" -> Top.byTimeInAHandler(census, limit);
+      default ->
+          throw Refusal.invalid("Sort by mailbox, messages, busy or restarts, not '" + by + "'");
     };
+  }
+
+  private Object topOfAll(AdminRequest request) {
+    Collection<Member> nodes = ClusterSurvey.nodesKnownTo(subject);
+    List<String> names = nodes.stream().map(Member::name).toList();
+    var each = new AdminRequest("top", request.arguments());
+    return request.optional("by").filter("restarts"::equals).isPresent()
+        ? Top.Restarts.merge(
+            subject.name(),
+            names,
+            askAll(nodes, each, Top.Restarts.class, FOR_A_CENSUS),
+            request.limit())
+        : Top.merge(
+            subject.name(), names, askAll(nodes, each, Top.class, FOR_A_CENSUS), request.limit());
   }
 
   private Revival revive(String name) {
@@ -154,6 +203,13 @@ public final class Commands implements AutoCloseable {
     return new Revival(
         counts.values().stream().mapToInt(count -> count).sum(),
         nodes.stream().map(Member::name).filter(node -> !counts.containsKey(node)).toList());
+  }
+
+  /** Returns the nodes that have not carried it out. */
+  private List<String> tellAll(AdminRequest order) {
+    Collection<Member> nodes = ClusterSurvey.nodesKnownTo(subject);
+    Set<String> done = askAll(nodes, order, Boolean.class).keySet();
+    return nodes.stream().map(Member::name).filter(node -> !done.contains(node)).toList();
   }
 
   private int reviveHere(String name) {
@@ -191,6 +247,14 @@ public final class Commands implements AutoCloseable {
     LOG.warn("An operator has confirmed that no other node {} is running", subject.name());
     subject.membership().confirm();
     return Map.of("confirmed", subject.name());
+  }
+
+  private boolean confirmMoved() {
+    LOG.warn(
+        "An operator has confirmed that {} runs on its very disk, and nowhere else",
+        subject.name());
+    subject.membership().confirmMoved();
+    return true;
   }
 
   private Object acceptLoss() {
@@ -244,20 +308,25 @@ public final class Commands implements AutoCloseable {
 
   /** The answers of those that give one in time, by name. */
   private <T> Map<String, T> askAll(Collection<Member> nodes, AdminRequest request, Class<T> type) {
+    return askAll(nodes, request, type, FOR_EVERYONE);
+  }
+
+  private <T> Map<String, T> askAll(
+      Collection<Member> nodes, AdminRequest request, Class<T> type, Duration patience) {
     var asked = new HashMap<String, CompletableFuture<AdminReply>>();
     for (Member node : nodes) {
       if (!node.name().equals(subject.name())) {
-        asked.put(node.name(), relay.ask(node.id(), request, FOR_EVERYONE));
+        asked.put(node.name(), relay.ask(node.id(), request, patience));
       }
     }
     var answers = new HashMap<String, T>();
+    answers.put(subject.name(), type.cast(answer(request)));
     asked.forEach(
         (name, reply) -> {
           if (reply.join().status() == AdminReply.OK) {
             answers.put(name, reply.join().read(type));
           }
         });
-    answers.put(subject.name(), type.cast(answer(request)));
     return answers;
   }
 

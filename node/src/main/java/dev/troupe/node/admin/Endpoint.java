@@ -78,8 +78,8 @@ public final class Endpoint implements AutoCloseable {
   }
 
   /**
-   * Answers the first request on a new connection, and drops its body and all that follows. Netty's
-   * aggregator must stay out: it answers some requests by itself, however many replies are unread.
+   * Answers the first request on a new connection, and drops all that follows. Netty's aggregator
+   * must stay out: it answers some requests by itself, however many replies are unread.
    */
   private void serve(Channel channel) {
     var limits =

@@ -1,8 +1,11 @@
 package dev.troupe.node.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.troupe.node.http.FewHeaders;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -11,14 +14,21 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +36,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One connection to the admin endpoint, which carries one request and its reply. */
-final class Exchange extends SimpleChannelInboundHandler<HttpRequest> {
+final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(Endpoint.class);
 
   static final int MAX_LINE_BYTES = 8 << 10;
 
   /** A browser sends all cookies of the host, whichever port has set them. */
   static final int MAX_HEADER_BYTES = 32 << 10;
+
+  /** The largest record fits as JSON. */
+  private static final int MAX_BODY_BYTES = 16 << 20;
 
   /** How long a client may take to send its request, and again to read the reply. */
   private static final int SECONDS_FOR_THE_CLIENT = 10;
@@ -41,6 +54,11 @@ final class Exchange extends SimpleChannelInboundHandler<HttpRequest> {
   private final Strangers strangers;
   private @Nullable Future<?> deadline;
   private boolean hasRequest;
+
+  /** The head of an operator's request, whose body is being read. */
+  private @Nullable HttpRequest unfinished;
+
+  private final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
 
   Exchange(HttpRoutes routes, Strangers strangers) {
     this.routes = routes;
@@ -59,24 +77,66 @@ final class Exchange extends SimpleChannelInboundHandler<HttpRequest> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
-    Channel channel = context.channel();
-    if (hasRequest) {
-      return;
+  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    if (part instanceof HttpRequest request && !hasRequest && unfinished == null) {
+      onHead(context.channel(), request);
     }
-    hasRequest = true;
-    cancelDeadline();
-    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
-    if (routes.isOperator(authorization)) {
+    if (part instanceof HttpContent content
+        && unfinished instanceof HttpRequest request
+        && !hasRequest) {
+      onContent(context.channel(), request, content);
+    }
+  }
+
+  /** Only an operator's body is read. */
+  private void onHead(Channel channel, HttpRequest request) {
+    boolean isOperator = routes.isOperator(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+    if (isOperator) {
       strangers.forget(channel);
     } else {
       strangers.onRequest(channel);
     }
-    CompletableFuture<AdminReply> reply =
-        request.decoderResult().isSuccess()
-            ? routes.reply(request.method().name(), request.uri(), authorization)
-            : CompletableFuture.completedFuture(refusalOf(request.decoderResult().cause()));
-    reply.thenAcceptAsync(ready -> send(channel, ready), channel.eventLoop());
+    if (!request.decoderResult().isSuccess()) {
+      answer(channel, completedFuture(refusalOf(request.decoderResult().cause())));
+    } else if (isOperator && request.method().equals(HttpMethod.POST)) {
+      unfinished = request;
+    } else {
+      answer(channel, route(request, ""));
+    }
+  }
+
+  private void onContent(Channel channel, HttpRequest request, HttpContent content) {
+    cancelDeadline();
+    setDeadline(channel);
+    body.writeBytes(ByteBufUtil.getBytes(content.content()));
+    if (!content.decoderResult().isSuccess()) {
+      answer(channel, completedFuture(refusalOf(content.decoderResult().cause())));
+    } else if (body.size() > MAX_BODY_BYTES) {
+      answer(
+          channel,
+          completedFuture(AdminReply.error(413, "A body may take " + MAX_BODY_BYTES + " bytes")));
+    } else if (content instanceof LastHttpContent) {
+      try {
+        answer(
+            channel,
+            route(
+                request,
+                UTF_8.newDecoder().decode(ByteBuffer.wrap(body.toByteArray())).toString()));
+      } catch (CharacterCodingException _) {
+        answer(channel, completedFuture(AdminReply.error(400, "A body must be UTF-8")));
+      }
+    }
+  }
+
+  private CompletableFuture<AdminReply> route(HttpRequest request, String text) {
+    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+    return routes.reply(request.method().name(), request.uri(), authorization, text);
+  }
+
+  private void answer(Channel channel, CompletableFuture<AdminReply> reply) {
+    hasRequest = true;
+    cancelDeadline();
+    var _ = reply.thenAcceptAsync(ready -> send(channel, ready), channel.eventLoop());
   }
 
   private static AdminReply refusalOf(Throwable flaw) {

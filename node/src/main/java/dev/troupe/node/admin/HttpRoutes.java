@@ -57,22 +57,23 @@ final class HttpRoutes implements AutoCloseable {
 
   /** Never blocks, and the result never fails. For the endpoint's thread. */
   CompletableFuture<AdminReply> reply(
-      String method, String target, @Nullable String authorization) {
+      String method, String target, @Nullable String authorization, String body) {
     try {
-      return route(method, URI.create(target), authorization);
+      return route(method, URI.create(target), authorization, body);
     } catch (RuntimeException failure) {
       return completedFuture(AdminReply.of(failure));
     }
   }
 
   private CompletableFuture<AdminReply> route(
-      String method, URI uri, @Nullable String authorization) {
+      String method, URI uri, @Nullable String authorization, String body) {
     String path = String.valueOf(uri.getRawPath());
     if (path.startsWith(API)) {
       require(isOperator(authorization));
       String command = path.substring(API.length());
       require(method, Commands.ORDERS.contains(command) ? "POST" : "GET");
-      return onAThread(command, () -> commands.run(new AdminRequest(command, arguments(uri))));
+      return onAThread(
+          command, () -> commands.run(new AdminRequest(command, arguments(uri, body))));
     }
     require(method, "GET");
     return switch (path) {
@@ -159,8 +160,11 @@ final class HttpRoutes implements AutoCloseable {
     }
   }
 
-  private static Map<String, String> arguments(URI uri) {
+  private static Map<String, String> arguments(URI uri, String body) {
     var arguments = new HashMap<String, String>();
+    if (!body.isEmpty()) {
+      arguments.put(AdminRequest.BODY, body);
+    }
     for (String pair : Objects.requireNonNullElse(uri.getRawQuery(), "").split("&")) {
       String[] parts = pair.split("=", 2);
       if (parts.length == 2) {

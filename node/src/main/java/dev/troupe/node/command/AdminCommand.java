@@ -7,6 +7,7 @@ import java.util.Scanner;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -24,6 +25,9 @@ abstract class AdminCommand implements Callable<Integer> {
   // easily. There is no gain to measure, and no journal entry about it.
   @Option(names = "--json", description = "Print the answer as one line of JSON.")
   private boolean json;
+
+  /** One for all questions, since it reads ahead. */
+  private @Nullable Scanner input;
 
   /** Asks, and prints the answer with {@code inWords} unless JSON is wanted. */
   final <T> T show(
@@ -47,6 +51,23 @@ abstract class AdminCommand implements Callable<Integer> {
     out().println(CONTROL.matcher(format.formatted(values)).replaceAll("?"));
   }
 
+  /** The same on the standard error, for what is no part of the answer. */
+  final void remark(String format, Object... values) {
+    command
+        .commandLine()
+        .getErr()
+        .println(CONTROL.matcher(format.formatted(values)).replaceAll("?"));
+  }
+
+  final void sayJson(JsonNode value) {
+    value.toPrettyString().lines().forEach(line -> out().println(escapeControls(line)));
+  }
+
+  /** As one word for a shell. */
+  static String quoted(String text) {
+    return "'" + text.replace("'", "'\\''") + "'";
+  }
+
   final void say(TextTable table) {
     table.lines().forEach(line -> say("%s", line));
   }
@@ -57,7 +78,7 @@ abstract class AdminCommand implements Callable<Integer> {
         .commandLine()
         .getErr()
         .println("If you have made sure that " + claim + ", type: " + text);
-    var input = new Scanner(System.in);
+    input = input != null ? input : new Scanner(System.in);
     if (!input.hasNextLine() || !input.nextLine().strip().equals(text)) {
       throw new IllegalArgumentException("Not confirmed, so nothing was done");
     }

@@ -27,9 +27,12 @@ final class Inspect extends AdminCommand {
             .add("behavior", process.behavior())
             .add("names", process.names().isEmpty() ? "none" : String.join(" ", process.names()))
             .add("parent", Objects.requireNonNullElse(found.parent(), "none"))
-            .add("now", found.running() ? "in a handler" : "waiting")
+            .add(
+                "now",
+                found.running() ? "in a handler, for " + found.runningMillis() + " ms" : "waiting")
             .add("mailbox", process.mailbox() + " messages, " + process.mailboxBytes() + " bytes")
             .add("handled", found.handled())
             .add("links", found.linkCount() + " " + String.join(" ", found.links()) + more));
+    found.stack().forEach(frame -> say("  at %s", frame));
   }
 }

@@ -29,6 +29,7 @@ final class Restore implements Runnable {
     command
         .commandLine()
         .getOut()
-        .println("The folder is marked. Start the nodes once all folders of the backup are.");
+        .println(
+            "The folder is marked. Start the nodes once all folders of the backup are, and then run 'bin/troupe recover'.");
   }
 }

@@ -6,8 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code bin/troupe status}. */
 @Command(
@@ -16,10 +19,21 @@ import picocli.CommandLine.Command;
         "Shows the members, who cannot reach whom, and shards short of copies. Exits with 3 if"
             + " there is a problem.")
 final class ShowStatus extends AdminCommand {
-  private static final int HAS_PROBLEMS = 3;
+  static final int HAS_PROBLEMS = 3;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description = "First wait so long at most for the problems to end.")
+  private long seconds;
 
   @Override
   public Integer call() {
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
+    while (System.nanoTime() - deadline < 0
+        && !target.ask("status", Map.of()).path("problems").isEmpty()) {
+      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+    }
     Status status = show("status", Map.of(), Status.class, this::print);
     return status.problems().isEmpty() ? 0 : HAS_PROBLEMS;
   }
@@ -64,6 +78,9 @@ final class ShowStatus extends AdminCommand {
           String.join(", ", handingOver));
     }
     status.warnings().forEach(warning -> say("Warning: %s", warning));
+    if (status.advice() != null) {
+      say("Advice: %s", status.advice());
+    }
     status.problems().forEach(problem -> say("Problem: %s", problem));
     if (status.problems().isEmpty()) {
       say(status.warnings().isEmpty() ? "All is well." : "Any one node may be restarted.");

@@ -50,11 +50,15 @@ final class Target {
   private @Nullable Path token;
 
   JsonNode ask(String command, Map<String, String> arguments) {
-    return send("GET", command, arguments, NodeTiming.COMMAND_QUESTION);
+    return send("GET", command, arguments, NodeTiming.COMMAND_QUESTION, new byte[0]);
   }
 
   JsonNode order(String command, Map<String, String> arguments) {
-    return send("POST", command, arguments, NodeTiming.COMMAND_ORDER);
+    return order(command, arguments, new byte[0]);
+  }
+
+  JsonNode order(String command, Map<String, String> arguments, byte[] body) {
+    return send("POST", command, arguments, NodeTiming.COMMAND_ORDER, body);
   }
 
   URI url() {
@@ -89,7 +93,7 @@ final class Target {
   }
 
   private JsonNode send(
-      String method, String command, Map<String, String> arguments, Duration timeout) {
+      String method, String command, Map<String, String> arguments, Duration timeout, byte[] body) {
     String authorization = "Bearer " + token().reveal();
     URI base = url();
     try {
@@ -100,6 +104,11 @@ final class Target {
       connection.setInstanceFollowRedirects(false);
       connection.setConnectTimeout((int) TO_CONNECT.toMillis());
       connection.setReadTimeout((int) timeout.toMillis());
+      if (body.length > 0) {
+        connection.setDoOutput(true);
+        connection.setFixedLengthStreamingMode(body.length); // So it is never sent twice.
+        connection.getOutputStream().write(body);
+      }
       return read(connection);
     } catch (IOException failure) {
       throw new UncheckedIOException(

@@ -2,7 +2,6 @@ package dev.troupe.node.inspect;
 
 import dev.troupe.cluster.membership.MembershipStatus;
 import dev.troupe.cluster.view.Group;
-import dev.troupe.cluster.view.Loss;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.runtime.NamesService.GivenUp;
@@ -19,9 +18,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -36,6 +35,7 @@ public final class ClusterSurvey {
   private final Map<String, Ailment> patients;
   private final Collection<Member> nodes;
   private final Map<String, Vitals> answers;
+  private final LossSurvey losses;
 
   /** The answers are by the name of the node. */
   public ClusterSurvey(
@@ -46,6 +46,12 @@ public final class ClusterSurvey {
     patients = subject.health().patients();
     this.nodes = nodes;
     this.answers = new TreeMap<>(answers);
+    losses = new LossSurvey(view, membership, this.answers);
+  }
+
+  /** What is left for an operator to settle. */
+  public Remains remains() {
+    return losses.remains();
   }
 
   /** Whom to ask, by name: the members, and whoever is in reach without being one yet. */
@@ -82,7 +88,8 @@ public final class ClusterSurvey {
         membership.removed().stream().map(NodeId::toString).toList(),
         shards,
         problems(rows, unreachable, shards),
-        warnings());
+        warnings(),
+        losses.advice());
   }
 
   /** Refuses outright if any node that answers has a stream to one of them. */
@@ -216,7 +223,10 @@ public final class ClusterSurvey {
         problems.add(row.name() + " has " + ailment.inWords());
       }
     }
-    answers.forEach((name, vitals) -> ailments(vitals).forEach(it -> problems.add(name + it)));
+    problems.addAll(losses.problems());
+    answers.forEach(
+        (name, vitals) ->
+            ailments(vitals, losses::adviceFor).forEach(it -> problems.add(name + it)));
     if (unreachable.stream().anyMatch(pair -> answers.containsKey(pair.to()))) {
       problems.add("Some running nodes cannot reach each other");
     }
@@ -229,7 +239,8 @@ public final class ClusterSurvey {
     if (shards.withoutMajority() > 0) {
       problems.add(
           "%d shards have no majority for their names here, and wait for %s. %s"
-              .formatted(shards.withoutMajority(), awaitedSeats(), adviseDown(awaitedSeats())));
+              .formatted(
+                  shards.withoutMajority(), awaitedSeats(), losses.adviceFor(awaitedSeats())));
     }
     int shortOfSeats = shortOfSeats();
     if (shortOfSeats > 0) {
@@ -247,7 +258,8 @@ public final class ClusterSurvey {
       problems.add(
           ("Agreed reads are not byAllHomes, since %s cannot vouch for their disks while %s are"
                   + " missing. %s")
-              .formatted(disksInDoubt(), membership.removed(), adviseDown(membership.removed())));
+              .formatted(
+                  disksInDoubt(), membership.removed(), losses.adviceFor(membership.removed())));
     }
     return problems;
   }
@@ -276,7 +288,7 @@ public final class ClusterSurvey {
     return view.roster(shard).mayBeAllCopies((int) unsure);
   }
 
-  static List<String> ailments(Vitals vitals) {
+  static List<String> ailments(Vitals vitals, Function<List<?>, String> advice) {
     var ailments = new ArrayList<String>();
     if (vitals.waitingFor() != null) {
       ailments.add(" is waiting for " + vitals.waitingFor());
@@ -305,12 +317,15 @@ public final class ClusterSurvey {
     }
     if (!vitals.awaited().isEmpty()) {
       ailments.add(
-          " answers no reads of " + vitals.catchingUp() + " shards" + until(vitals.awaited()));
+          " answers no reads of "
+              + vitals.catchingUp()
+              + " shards"
+              + until(vitals.awaited(), advice));
     } else if (vitals.catchingUp() > 0) {
       ailments.add(" is catching up on " + vitals.catchingUp() + " shards");
     }
     if (!vitals.savedAwaited().isEmpty()) {
-      ailments.add(" cannot catch up with saved state" + until(vitals.savedAwaited()));
+      ailments.add(" cannot catch up with saved state" + until(vitals.savedAwaited(), advice));
     } else if (vitals.savedMerging() > 0) {
       ailments.add(" is catching up on the saved state of " + vitals.savedMerging() + " shards");
     }
@@ -321,45 +336,13 @@ public final class ClusterSurvey {
     return ailments;
   }
 
-  private static String until(List<String> absent) {
+  private static String until(List<String> absent, Function<List<?>, String> advice) {
     return " until %s are back, which may have the only copy of a write. %s"
-        .formatted(absent, adviseDown(absent));
-  }
-
-  private static String adviseDown(List<?> absent) {
-    return "Start them on their disks, or run 'bin/troupe down %s' if those are gone for good"
-        .formatted(absent.stream().map(Object::toString).collect(Collectors.joining(" ")));
+        .formatted(absent, advice.apply(absent));
   }
 
   private List<String> warnings() {
-    var warnings = new ArrayList<String>();
-    if (!view.loss().equals(Loss.NONE)) {
-      warnings.add(describe(view.loss()));
-    }
-    if (!view.logs().unaccepted().isEmpty()) {
-      warnings.add(
-          ("Most seats of %d shards had old, empty or damaged folders 'logs' at the same time, or"
-                  + " were given up: SAVED STATE AND DURABLE POSTS MAY BE LOST. Keep their newer"
-                  + " folders, if there are any. No saved entity or durable topic of those shards"
-                  + " starts until you run 'bin/troupe accept-loss'")
-              .formatted(view.logs().unaccepted().size()));
-    }
-    if (view.horizon().awaitsAcceptance()) {
-      warnings.add(
-          ("%s were given up, and any three of them may have the only copies of a write. Start"
-                  + " them on their disks if you can. Then, or if you cannot, run 'accept-loss'."
-                  + " After that their disks are never merged; until then, removals leave rows behind")
-              .formatted(view.horizon().givenUp()));
-    }
-    if (!membership.removed().isEmpty()) {
-      warnings.add(
-          ("These nodes were removed while silent, or replaced, and have not handed over: %s."
-                  + " Any three of them"
-                  + " may have the only copies of a write. Reconnect them, or start them on their"
-                  + " disks. Up to two come off this list by themselves, once all members are there and"
-                  + " none has just crashed. If more are gone for good, or you know that a successor has the very disk, say so with 'down'. Until then agreed reads may not be byAllHomes")
-              .formatted(membership.removed()));
-    }
+    var warnings = new ArrayList<>(losses.warnings());
     answers.forEach(
         (name, vitals) -> {
           Instant expiry = vitals.certificateExpiry();
@@ -394,13 +377,6 @@ public final class ClusterSurvey {
   private Stream<Vitals> homes(int shard) {
     return view.group(shard).homes().stream()
         .flatMap(home -> Optional.ofNullable(answers.get(home)).stream());
-  }
-
-  private static String describe(Loss loss) {
-    return ("%s had old, empty or damaged data folders at the same time, and %d shards had no other"
-            + " home: ACKNOWLEDGED WRITES MAY BE LOST. Keep their newer folders, if there are any."
-            + " Agreed reads of those shards fail until you run 'bin/troupe accept-loss'")
-        .formatted(loss.homes(), loss.shards().size());
   }
 
   /** The silent nodes of the groups that have no majority. */

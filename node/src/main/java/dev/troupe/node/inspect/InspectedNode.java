@@ -11,6 +11,7 @@ import dev.troupe.node.stall.QueueWatch;
 import dev.troupe.process.spi.InspectedEngine;
 import dev.troupe.state.service.StateService;
 import dev.troupe.topics.runtime.TopicsService;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +37,9 @@ public record InspectedNode(
     Supplier<List<QueueWatch>> queues,
     Supplier<Phase> phase,
     Obstacles obstacles,
+    Restoration restoration,
+    Path dataFolder,
+    ApplicationMeters meters,
     Optional<Supplier<StreamStatistics>> streams,
     Supplier<Optional<Instant>> certificateExpiry) {
   /** Where a node is in its life. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     over
  * @param problems in words; none if any one node may be restarted now
  * @param warnings what needs attention, but must not hold up the restarts that mend it
+ * @param advice how to go on, if the cluster waits for nodes or disks
  */
 public record Status(
     String node,
@@ -22,7 +23,8 @@ public record Status(
     List<String> removed,
     Shards shards,
     List<String> problems,
-    List<String> warnings) {
+    List<String> warnings,
+    @Nullable String advice) {
   /**
    * A member, or a node in reach that is none yet.
    *

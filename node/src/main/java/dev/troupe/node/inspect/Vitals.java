@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param givenUp its kept processes that are down after too many restarts, by kind
  * @param frozen its queues and event loops that have run nothing for seconds
  * @param logBlocked whether the reader of its console has stopped
+ * @param restoring whether it has lately started on a folder from a backup
  */
 public record Vitals(
     InspectedNode.Phase phase,
@@ -66,7 +67,8 @@ public record Vitals(
     List<NamesService.GivenUp> givenUp,
     @Nullable Instant certificateExpiry,
     List<String> frozen,
-    boolean logBlocked) {
+    boolean logBlocked,
+    boolean restoring) {
   private static final int EXPORTS_NAMED = 5;
 
   /** A node of an older version says nothing of what it has given up, or is behind on. */
@@ -109,11 +111,12 @@ public record Vitals(
         stuck.stream().limit(EXPORTS_NAMED).map(Vitals::inWords).toList(),
         state.diskHealthy() && !membership.diskFailing() && !log.diskFailing(),
         !subject.state().vouchesForDisk(),
-        subject.state().hasStaleStore(),
+        subject.state().hasStaleStore() && !subject.restoration().isRestored(),
         subject.names().givenUp(),
         subject.certificateExpiry().get().orElse(null),
         subject.frozen(),
-        Spool.isConsoleBlocked());
+        Spool.isConsoleBlocked(),
+        subject.restoration().isUnderWay());
   }
 
   private static String inWords(StuckExport export) {

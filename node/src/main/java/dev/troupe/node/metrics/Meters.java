@@ -8,6 +8,7 @@ import dev.troupe.cluster.stream.StreamEnding;
 import dev.troupe.cluster.stream.StreamStatistics;
 import dev.troupe.cluster.view.View;
 import dev.troupe.log.runtime.LogLoad;
+import dev.troupe.log.runtime.LogService;
 import dev.troupe.log.runtime.LogStatus;
 import dev.troupe.log.store.JobPriority;
 import dev.troupe.log.store.QueueLoad;
@@ -20,6 +21,7 @@ import dev.troupe.node.stall.Spool;
 import dev.troupe.process.spi.InspectedEngine;
 import dev.troupe.state.StateMetrics;
 import dev.troupe.state.service.StateService;
+import dev.troupe.topics.owner.TopicFlow;
 import dev.troupe.topics.runtime.TopicsService;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -27,6 +29,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import java.io.File;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +73,8 @@ public final class Meters implements MeterBinder {
     logs(new Source<>(registry, subject.log()::load));
     topics(new Source<>(registry, subject.topics()::counts));
     exports(registry);
+    disk(registry);
+    subject.meters().bindTo(registry);
   }
 
   private void processes(MeterRegistry registry) {
@@ -205,9 +210,22 @@ public final class Meters implements MeterBinder {
     topics.counter("topics.refused", TopicsService.Counts::refused);
   }
 
+  private void disk(MeterRegistry registry) {
+    var folder = new Source<>(registry, subject.dataFolder()::toFile);
+    folder.gauge("disk.free.bytes", File::getUsableSpace);
+    folder.gauge("disk.size.bytes", File::getTotalSpace);
+    var log = new Source<>(registry, subject::log);
+    log.gauge("logs.disk.bytes", LogService::keptBytes);
+    log.gauge("logs.disk.limit.bytes", LogService::mostKeptBytes);
+  }
+
   /** Only a few topics are named, since each is a series of its own. */
   private void exports(MeterRegistry registry) {
     new Source<>(registry, subject.topics()::stuckExports).gauge("exports.stuck", List::size);
+    var flow = new Source<>(registry, subject.topics()::flow);
+    flow.counter("topics.published", TopicFlow::published);
+    flow.gauge("export.backlog.messages", TopicFlow::unexported);
+    flow.gauge("export.lag.seconds", it -> seconds(it.lag()));
     MultiGauge byTopic = MultiGauge.builder("troupe.export.stuck.seconds").register(registry);
     subject
         .topics()

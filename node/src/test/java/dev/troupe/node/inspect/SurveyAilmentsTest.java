@@ -70,6 +70,8 @@ class SurveyAilmentsTest {
             List.of(),
             expiry,
             List.of(),
-            false));
+            false,
+            false),
+        Object::toString);
   }
 }

@@ -37,6 +37,9 @@ public abstract class TaskThread {
     CURRENT.set(thread);
   }
 
+  /** The task in hand begins a handler, which may not be its first. For the thread itself. */
+  public void onNextHandler() {}
+
   /** What tasks keep with this thread. */
   public final @Nullable Object local() {
     return local;

@@ -4,6 +4,7 @@ import static dev.troupe.process.schedule.TaskPicker.WORTH_SHARING;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
@@ -61,6 +62,9 @@ public final class Worker extends TaskThread {
 
   private volatile boolean isAtBriefLock;
 
+  /** When it was detached, as for any task that takes over 10 ms, or began a handler since. */
+  private volatile long detachedAt;
+
   /** The first worker of a slot. */
   Worker(Scheduler scheduler, int slot) {
     this.scheduler = scheduler;
@@ -91,6 +95,7 @@ public final class Worker extends TaskThread {
     this.queue = scheduler.workerAt(slot).queue; // It never uses any of these three.
     this.shares = scheduler.workerAt(slot).shares;
     this.task = only;
+    this.detachedAt = System.nanoTime();
     this.step = DETACHED;
     this.picker = new TaskPicker(this, shares);
     this.thread = newThread(() -> runAlone(only));
@@ -109,6 +114,26 @@ public final class Worker extends TaskThread {
   @Override
   public int number() {
     return number;
+  }
+
+  @Override
+  public void onNextHandler() {
+    if (step == DETACHED) {
+      detachedAt = System.nanoTime();
+    }
+  }
+
+  /**
+   * For how long the task's present handler has run, or 0 if that is under some milliseconds. Any
+   * thread.
+   */
+  public long nanosInTask() {
+    return step == DETACHED ? System.nanoTime() - detachedAt : 0;
+  }
+
+  /** Where its thread is, the innermost frame first. Any thread. */
+  public List<StackTraceElement> stack() {
+    return List.of(thread.getStackTrace());
   }
 
   /** A number whose low bits tend to differ between the workers that run at the same time. */
@@ -361,6 +386,7 @@ public final class Worker extends TaskThread {
       return false;
     }
     scheduler.onBusy();
+    detachedAt = step == seen ? System.nanoTime() : detachedAt;
     if (!STEP.compareAndSet(this, seen, DETACHED)) {
       scheduler.onNotBusy();
       return false;

@@ -20,6 +20,9 @@ public interface InspectedEngine extends TaskEngine, Processes {
   /** One local process, or null if it is dead. */
   @Nullable ProcessInfo describe(Pid<?> local);
 
+  /** Where the handler of a local process is, if one runs. The innermost frame comes first. */
+  List<StackTraceElement> stackOf(Pid<?> local);
+
   /** What a local process is linked to. */
   List<Pid<?>> linksOf(Pid<?> local);
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param parent the process that spawned it with a link
  * @param handled messages and signals so far; it wraps around
  * @param running whether it is inside a handler
+ * @param runningNanos for how long it has been, or 0 if that is under some milliseconds
  */
 public record ProcessInfo(
     Pid<?> pid,
@@ -17,4 +18,5 @@ public record ProcessInfo(
     int backlog,
     long backlogBytes,
     int handled,
-    boolean running) {}
+    boolean running,
+    long runningNanos) {}

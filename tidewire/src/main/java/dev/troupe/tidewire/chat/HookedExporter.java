@@ -29,6 +29,16 @@ record HookedExporter(List<Exporter<Post>> parts) implements Exporter<Post> {
     }
   }
 
+  /** Nobody is notified a second time. */
+  @Override
+  public void exportAgain(List<Event<Post>> events) throws Exception {
+    for (Exporter<Post> part : parts) {
+      if (!(part instanceof Absences)) {
+        part.exportAgain(events);
+      }
+    }
+  }
+
   private static void tell(Hooks hooks, Event<Post> event) {
     if (event instanceof Event.Published<Post> post && !post.isNotice()) {
       hooks.onPublished(post.topic(), post.position(), post.message());

@@ -15,9 +15,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +52,14 @@ final class Exports {
   private static final String UNDECODABLE = "this node cannot decode that message";
   private static final String UNREAD = "that message cannot be read from disk";
 
-  private record Next() {}
+  private sealed interface Order {}
+
+  private record Next() implements Order {}
+
+  /** One of the {@link #repeats} waits. */
+  private record Again() implements Order {}
+
+  private record Repeat(List<Event<Object>> events, CompletableFuture<Boolean> done) {}
 
   /** The first of what a topic has to export. */
   private record Share(OwnedTopic topic, OwnedTopic.Span span, TopicLog.Slice slice) {
@@ -75,7 +85,11 @@ final class Exports {
   private final Map<OwnedTopic, Trouble> troubles = new ConcurrentHashMap<>();
   private final LogThrottle warnings = new LogThrottle(Duration.ofSeconds(10));
   private final LogThrottle batchWarnings = new LogThrottle(Duration.ofSeconds(10));
-  private volatile @Nullable Pid<Next> pump;
+
+  /** Each has an operator's thread waiting for it, and those are few. */
+  private final Queue<Repeat> repeats = new ConcurrentLinkedQueue<>();
+
+  private volatile @Nullable Pid<Order> pump;
   private volatile @Nullable Call call;
   private boolean isPumping;
 
@@ -93,6 +107,14 @@ final class Exports {
 
   boolean isOn() {
     return pump != null;
+  }
+
+  /** Has {@link Exporter#exportAgain} called between two batches. */
+  CompletableFuture<Boolean> again(List<Event<Object>> events) {
+    var repeat = new Repeat(List.copyOf(events), new CompletableFuture<>());
+    repeats.add(repeat);
+    Objects.requireNonNull(pump).send(new Again());
+    return repeat.done();
   }
 
   void onNews(OwnedTopic topic) {
@@ -142,7 +164,7 @@ final class Exports {
               isPumping = true;
               return was;
             });
-    if (wasResting && pump instanceof Pid<Next> process) {
+    if (wasResting && pump instanceof Pid<Order> process) {
       process.send(new Next());
     }
   }
@@ -192,7 +214,7 @@ final class Exports {
   }
 
   /** A process, so that the exporter may block. */
-  private final class Pump implements Behavior<Next> {
+  private final class Pump implements Behavior<Order> {
     private final Class<?> type;
     private final Exporter<Object> exporter;
 
@@ -205,7 +227,11 @@ final class Exports {
     }
 
     @Override
-    public void onMessage(Context<Next> self, Next next) {
+    public void onMessage(Context<Order> self, Order order) {
+      if (order instanceof Again) {
+        repeat(repeats.remove());
+        return;
+      }
       List<OwnedTopic> topics = lock.get(() -> take(mostTopics));
       if (topics.isEmpty()) {
         return;
@@ -235,6 +261,17 @@ final class Exports {
               self.sendAfter(AFTER_A_FAILURE, new Next());
             }
           });
+    }
+
+    private void repeat(Repeat repeat) {
+      try {
+        if (!repeat.done().isDone()) {
+          exporter.exportAgain(repeat.events());
+        }
+        repeat.done().complete(true);
+      } catch (Throwable failure) {
+        repeat.done().completeExceptionally(failure);
+      }
     }
 
     private CompletableFuture<TopicLog.Slice> read(

@@ -109,9 +109,16 @@ record Summaries(DurableKind<?> logs, Class<?> type, OwnedKind.Parts parts) {
     return find(id)
         .thenCompose(
             found ->
-                found.filter(Listed::mayHaveMore).isEmpty()
-                    ? completedFuture(found.map(Listed::tip))
-                    : head.get().thenCompose(acknowledged -> tipReaching(id, acknowledged)));
+                found
+                    .map(it -> tipOf(it, head))
+                    .orElseGet(() -> completedFuture(Optional.empty())));
+  }
+
+  /** It has all that was acknowledged when the log was listed. */
+  CompletableFuture<Optional<Tip>> tipOf(Listed log, Supplier<CompletableFuture<Position>> head) {
+    return log.mayHaveMore()
+        ? head.get().thenCompose(acknowledged -> tipReaching(log.id(), acknowledged))
+        : completedFuture(Optional.of(log.tip()));
   }
 
   /** It asks again, since the block in doubt may have been replaced by then. */
@@ -188,7 +195,7 @@ record Summaries(DurableKind<?> logs, Class<?> type, OwnedKind.Parts parts) {
         .orElse(ifUnknown);
   }
 
-  private Event.@Nullable Published<Object> open(String id, Tip tip, LogRecord record) {
+  Event.@Nullable Published<Object> open(String id, Tip tip, LogRecord record) {
     var position = new Position(tip.epochAt(record.offset()), record.offset());
     var entry = new TopicEntry(position, TopicEntry.of(record).toArray());
     return entry.open(id, type, parts.codec()) instanceof Event.Published<Object> it ? it : null;

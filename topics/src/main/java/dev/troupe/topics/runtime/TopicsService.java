@@ -32,7 +32,9 @@ import dev.troupe.topics.owner.OwnedTopic;
 import dev.troupe.topics.owner.ReadBudget;
 import dev.troupe.topics.owner.StoredKeysPool;
 import dev.troupe.topics.owner.StuckExport;
+import dev.troupe.topics.owner.TopicFlow;
 import dev.troupe.topics.owner.WriteBudget;
+import dev.troupe.topics.relay.HeadRequest;
 import dev.troupe.topics.relay.RelayKind;
 import dev.troupe.topics.relay.RelayTable;
 import dev.troupe.topics.submit.Submissions;
@@ -95,6 +97,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
   private final OpenRequests requests = new OpenRequests();
   private final Map<String, LocalKind> kinds = new ConcurrentHashMap<>();
   private final List<Consumer<List<StuckExport>>> exportWatchers = new CopyOnWriteArrayList<>();
+  private final Map<String, Reexport.Source> exported = new ConcurrentHashMap<>();
   private final AtomicBoolean isExporting = new AtomicBoolean();
   private volatile LongUnaryOperator dates;
 
@@ -273,7 +276,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
       if (stored != null) {
         logs.get().keepTopicsOf(kind);
       }
-      Consumer<Exporter<Object>> exports = exporter -> export(owned, type, stored, exporter);
+      Consumer<Exporter<Object>> exports = exporter -> export(local, type, stored, exporter);
       Summaries summaries = stored == null ? null : new Summaries(stored, type, parts);
       return new DeclaredTopics<>(
           entities, type, exports, local.relays(), parts, requests, surveys, summaries);
@@ -307,6 +310,13 @@ public final class TopicsService implements PubSub, AutoCloseable {
         parts.store().allocatedBytes());
   }
 
+  /** It visits every topic that this node owns. */
+  public TopicFlow flow() {
+    return kinds.values().stream()
+        .map(kind -> kind.owned().flow())
+        .reduce(TopicFlow.NONE, TopicFlow::plus);
+  }
+
   /** This node's topics whose export does not get on, the longest stuck first. */
   public List<StuckExport> stuckExports() {
     return kinds.values().stream()
@@ -324,6 +334,11 @@ public final class TopicsService implements PubSub, AutoCloseable {
     exportWatchers.add(watcher);
   }
 
+  /** For the messages of that time or later. None unless the kind has an exporter on this node. */
+  public Optional<Reexport> reexport(String kind, long sinceMillis) {
+    return Optional.ofNullable(exported.get(kind)).map(it -> new Reexport(it, sinceMillis));
+  }
+
   /** Ends the requests that are still open. */
   @Override
   public void close() {
@@ -332,13 +347,20 @@ public final class TopicsService implements PubSub, AutoCloseable {
   }
 
   private void export(
-      OwnedKind owned, Class<?> type, @Nullable DurableKind<?> stored, Exporter<Object> exporter) {
+      LocalKind local, Class<?> type, @Nullable DurableKind<?> stored, Exporter<Object> exporter) {
+    OwnedKind owned = local.owned();
     if (stored == null) {
       throw new IllegalStateException(
           "To export the kind '%s', declare it with durableTopics".formatted(owned.kind()));
     }
     owned.export(type, exporter);
     stored.keepUnmarked();
+    exported.put(
+        owned.kind(),
+        new Reexport.Source(
+            new Summaries(stored, type, parts),
+            id -> local.relays().head(id).thenApply(HeadRequest.Reply::head),
+            owned::exportAgain));
     if (!isExporting.getAndSet(true)) {
       repeat(BETWEEN_REPORTS, () -> exportWatchers.forEach(it -> it.accept(stuckExports())));
     }

@@ -188,7 +188,7 @@ class MembershipStoriesTest {
     simulation.runFor(ofSeconds(90));
     assertThat(simulation.nodes()).allMatch(node -> node.view().isEmpty());
     assertThat(status(machine).waitingFor().orElseThrow())
-        .contains("[" + missing + "]", "'bin/troupe down " + missing + "'");
+        .contains("[" + missing + "]", "'bin/troupe status'");
 
     scenario.history().declared(missing.name());
     CompletableFuture<Void> removed = membership(machine).declareDown(missing.name());

@@ -1,0 +1,160 @@
+package dev.troupe.node.command;
+
+import dev.troupe.node.admin.Json;
+import dev.troupe.node.inspect.Remains;
+import dev.troupe.node.inspect.Risk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/**
+ * {@code bin/troupe recover}. It gives the orders of {@code confirm}, {@code down} and {@code
+ * accept-loss} as they become due, and can be repeated at any point.
+ *
+ * <p>Invariant: it gives up no member that the operator has not named, so a node that fails
+ * meanwhile is waited for as usual.
+ */
+@Command(
+    name = "recover",
+    description =
+        "Has the cluster go on after disks were lost, moved or restored. It says what that gives up, and asks. Exits with 3 if the cluster has not settled in time.")
+final class Recover extends AdminCommand {
+  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
+
+  /** A loss is recorded a moment after the nodes that have found it look well. */
+  private static final int CALM_LOOKS = 5;
+
+  @Parameters(paramLabel = "NODE", description = "The members that are gone for good, if any.")
+  private List<String> gone = new ArrayList<>();
+
+  // This spares a needless loss on record, and each durable topic a gap. It is off because a
+  // snapshot that passes for a moved disk loses writes in silence. Use it only if the very volumes
+  // have moved (journal/bugs/D610-volumes-that-move-begin-a-new-epoch.md).
+  @Option(
+      names = "--moved",
+      description = "The running nodes have their very disks on other machines, and no snapshots.")
+  private boolean haveMoved;
+
+  // This lets a script recover; there is no gain to measure. It is off because the operator should
+  // first read what may be lost (journal/one-command-for-lost-disks.md).
+  @Option(names = "--yes", description = "Do not ask, and accept any loss.")
+  private boolean yes;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description = "How long the cluster may take to settle. Default: ${DEFAULT-VALUE}.")
+  private long seconds = 600;
+
+  private final Set<String> shown = new HashSet<>();
+
+  @Override
+  public Integer call() {
+    Remains first = remains();
+    for (String name : gone) {
+      if (first.running().contains(name)) {
+        throw new IllegalArgumentException(
+            name + " accepts connections, so it is running. Stop it first");
+      }
+    }
+    if (haveMoved && first.restoring()) {
+      throw new IllegalArgumentException("These folders are from a backup, so leave out --moved");
+    }
+    askForConsent(first);
+    if (haveMoved) {
+      target.order("moved", Map.of());
+    }
+    long deadline = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
+    var confirmed = new ArrayList<String>();
+    for (int calm = 0; calm < CALM_LOOKS; LockSupport.parkNanos(BETWEEN_LOOKS.toNanos())) {
+      if (System.nanoTime() - deadline > 0) {
+        remark("The cluster has not settled. See 'status', and run this again if it says so.");
+        return ShowStatus.HAS_PROBLEMS;
+      }
+      Remains now = remains();
+      now.unconfirmed().stream()
+          .filter(it -> !confirmed.contains(it))
+          .toList()
+          .forEach(
+              node -> {
+                target.order("confirm", Map.of("node", node));
+                confirmed.add(node);
+              });
+      calm =
+          giveUp(now, first) || accept(now) || now.settling() || !now.unconfirmed().isEmpty()
+              ? 0
+              : calm + 1;
+    }
+    show(target.order("recovered", Map.of()), () -> say("The cluster goes on."));
+    return 0;
+  }
+
+  private void askForConsent(Remains remains) {
+    List<String> lost = Stream.concat(gone.stream(), remains.disks().stream()).toList();
+    if (remains.restoring()) {
+      remark("This gives up what was written after the backup.");
+    } else if (!lost.isEmpty()) {
+      remark("This gives up %s, and cannot be undone.", String.join(" ", lost));
+      var risk = target.ask("risk", Map.of("nodes", String.join(",", lost)));
+      Json.MAPPER.treeToValue(risk, Risk.class).warnings().forEach(it -> remark("%s", it));
+    }
+    List<String> awaited = remains.absent().stream().filter(it -> !gone.contains(it)).toList();
+    if (!awaited.isEmpty()) {
+      remark(
+          "You have not named %s, so the cluster may go on waiting for them.",
+          String.join(" ", awaited));
+    }
+    if (!yes) {
+      String disks = haveMoved ? ", and that no node runs on a snapshot" : "";
+      demandTyping("recover", "those and the nodes' former machines cannot be running" + disks);
+    }
+  }
+
+  /** A disk that is listed later is that of a start which a running node has replaced. */
+  private boolean giveUp(Remains now, Remains first) {
+    Stream<String> disks =
+        now.disks().stream()
+            .filter(
+                id -> first.disks().contains(id) || now.answering().contains(id.split("#", 2)[0]));
+    String list =
+        String.join(
+            ",", Stream.concat(gone.stream().filter(now.absent()::contains), disks).toList());
+    if (!list.isEmpty()) {
+      target.order("down", Map.of("nodes", list, "confirm", list));
+      remark("Gave up %s.", list.replace(',', ' '));
+    }
+    return !list.isEmpty();
+  }
+
+  private boolean accept(Remains now) {
+    if (now.losses().isEmpty()) {
+      return false;
+    }
+    if (!now.restoring() && !shown.containsAll(now.losses())) {
+      now.losses().stream().filter(shown::add).forEach(it -> remark("%s", it));
+      if (!yes) {
+        demandTyping("accept-loss", "no newer disk can be brought back");
+      }
+    }
+    try {
+      target.order("accept-loss", Map.of());
+    } catch (IllegalArgumentException refusal) {
+      if (!remains().losses().isEmpty()) { // Otherwise the last order has just taken effect.
+        throw refusal;
+      }
+    }
+    return true;
+  }
+
+  private Remains remains() {
+    return Json.MAPPER.treeToValue(target.ask("remains", Map.of()), Remains.class);
+  }
+}
