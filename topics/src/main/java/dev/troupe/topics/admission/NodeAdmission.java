@@ -1,5 +1,6 @@
 package dev.troupe.topics.admission;
 
+import dev.troupe.topics.submit.Limit;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.process.spi.TaskEngine;
@@ -136,6 +137,9 @@ public final class NodeAdmission implements AdmissionControl {
       }
     } finally {
       lock.unlock();
+    }
+    if (!isAdmitted) {
+      submissions.log().add(Limit.DOOR, engine.id(), now);
     }
     if (needsProbe) {
       takeTurns(TURNS);
