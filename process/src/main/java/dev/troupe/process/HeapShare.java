@@ -5,7 +5,8 @@ package dev.troupe.process;
  * the load takes its bound from here.
  *
  * <p>An overload can fill all the queues at once. Together they fit into the two thirds of the heap
- * that a node should have beyond its live data. On a heap of under 4 GiB some are raised, so that
+ * that a node should have beyond its live data. The tables are live data, and all shares together
+ * fit into the heap. On a heap of under 4 GiB some are raised, so that
  * the largest message fits.
  */
 public enum HeapShare {
@@ -27,20 +28,20 @@ public enum HeapShare {
   /** What is left for the application's own queues, such as those to its clients. */
   APPLICATION(3 / 16.0, 1),
 
-  /** The keys by which topics know a retry. Those that were read back may take as much again. */
-  RETRY_KEYS(1 / 5.0, 0),
+  /** The keys by which topics know a retry. */
+  RETRY_KEYS(1 / 8.0, 0),
+
+  /** The recent keys that durable topics have read back after a change of owner. */
+  KEYS_READ_BACK(1 / 32.0, 0),
 
   /** The older keys that durable topics have read from disk for a late retry. */
-  STORED_KEYS(1 / 8.0, 0),
-
-  /** The heads of the logs of which this node is a replica. */
-  LOG_CACHE(1 / 16.0, 0),
+  STORED_KEYS(1 / 16.0, 0),
 
   /** This node's subscriptions to shared state, at 256 bytes each. */
-  SUBSCRIPTIONS(1 / 8.0, 0),
+  SUBSCRIPTIONS(1 / 16.0, 0),
 
   /** What one port holds for connections that have yet to show a right to it. */
-  STRANGERS(1 / 8.0, 0);
+  STRANGERS(1 / 16.0, 0);
 
   private final double fraction;
 
@@ -55,6 +56,11 @@ public enum HeapShare {
   /** The share in this JVM. */
   public long bytes() {
     return (long) (Runtime.getRuntime().maxMemory() * fraction);
+  }
+
+  /** The most that it ever takes of the heap. */
+  double atMost() {
+    return fraction * Math.max(1, queues);
   }
 
   /** The part of the heap that it takes in the worst overload. */

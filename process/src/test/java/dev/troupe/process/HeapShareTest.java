@@ -13,4 +13,9 @@ class HeapShareTest {
 
     assertThat(sum).isLessThanOrEqualTo(2 / 3.0);
   }
+
+  @Test
+  void theQueuesAndTablesTogetherFitIntoTheHeap() {
+    assertThat(Arrays.stream(HeapShare.values()).mapToDouble(HeapShare::atMost).sum()).isLessThan(1);
+  }
 }

@@ -55,7 +55,7 @@ public final class Lobby extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * Returns how many places this JVM can spare, given its open files and an eighth of its heap.
+   * Returns how many places this JVM can spare, given its open files and a 16th of its heap.
    *
    * @param bytesOfEach the most that one connection can make the port hold
    */

@@ -35,7 +35,7 @@ public record Limits(
   static final int MAX_MESSAGE_BYTES = 64 << 10;
 
   /** Of each budget for sign-ins. Once parsed, bytes take up to five times their number. */
-  static final int SIGN_IN_BYTES = Math.clamp(HeapShare.STRANGERS.bytes() / 4, 2 << 20, 1 << 30);
+  static final int SIGN_IN_BYTES = Math.clamp(HeapShare.STRANGERS.bytes() / 2, 2 << 20, 1 << 30);
 
   static final int MAX_STRANGERS = 2000;
   static final int SOCKETS_FOR_REFUSALS = 256;

@@ -487,6 +487,6 @@ class TopicLogTest {
             return now;
           }
         };
-    return new LogStore(new Retention(BUDGET, ofSeconds(60)), clock, keyBytes);
+    return new LogStore(new Retention(BUDGET, ofSeconds(60)), clock, keyBytes, keyBytes);
   }
 }
