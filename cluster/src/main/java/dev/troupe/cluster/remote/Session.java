@@ -35,9 +35,6 @@ final class Session implements Receiver, HeldFrames.Owner {
   /** The network's thread decodes a message of this size in well under a millisecond. */
   private static final int DECODED_AT_ONCE_BYTES = 32 << 10;
 
-  /** A heavier message may have shared parts, which its copy here has not. */
-  private static final int HEAVIEST_UNWEIGHED = 4 << 10;
-
   private static final int UNBUDGETED_BYTES = 1 << 10;
 
   /**
@@ -115,26 +112,27 @@ final class Session implements Receiver, HeldFrames.Owner {
   @Override
   public void onFrame(byte[] bytes, int offset, int length) {
     int header = addresses.wrap(bytes, offset, length).readInt();
-    int outer = Rank.exchange(Envelope.rankIn(header));
+    int outer = Rank.exchange(FrameHeader.rankIn(header));
     try {
-      onValue(bytes, offset + Integer.BYTES, Envelope.lengthIn(header));
+      onValue(bytes, offset + Integer.BYTES, header);
     } finally {
       Rank.exchange(outer);
     }
   }
 
-  private void onValue(byte[] bytes, int start, int valueLength) {
+  private void onValue(byte[] bytes, int start, int header) {
+    int valueLength = FrameHeader.lengthIn(header);
+    int weight = FrameHeader.weightIn(header);
     addresses.skip(valueLength);
     value.wrap(bytes, start, valueLength);
     if (addresses.remaining() == 0) {
       onControlInOrder(peers.codec.decode(value, SessionControl.class));
+    } else if (FrameHeader.isEntrusted(header)) {
+      entrustments.onArrival(held.isEmpty() && decode(value, true, weight) instanceof Decoded decoded && isTakenByThePorter(decoded));
     } else {
-      long weight = Math.max(addresses.readVarint(), valueLength);
       long sender = addresses.readVarint();
       Decoded decoded = valueLength <= DECODED_AT_ONCE_BYTES ? decode(value, true, weight) : null;
-      if (sender == Envelope.BY_NAME) {
-        entrustments.onArrival(decoded != null && held.isEmpty() && isTakenByThePorter(decoded));
-      } else if (decoded != null && held.isEmpty()) {
+      if (decoded != null && held.isEmpty()) {
         deliver(sender, decoded);
       } else {
         byte[] copy =
@@ -196,19 +194,18 @@ final class Session implements Receiver, HeldFrames.Owner {
   @Override
   public Decoded decode(byte[] encoded) {
     return Objects.requireNonNull(
-        decode(new Input().wrap(encoded, 0, encoded.length), false, Long.MAX_VALUE));
+        decode(new Input().wrap(encoded, 0, encoded.length), false, 0));
   }
 
   /** A message is decoded once, however many get it. Null if it is not plain. */
-  private @Nullable Decoded decode(Input in, boolean onlyIfPlain, long sendersWeight) {
+  private @Nullable Decoded decode(Input in, boolean onlyIfPlain, int knownWeight) {
     try {
       Object message =
           onlyIfPlain ? peers.codec.decodeIfPlain(in) : peers.codec.decode(in, Object.class);
       if (message == null) {
         return null;
       }
-      boolean isLight = sendersWeight <= HEAVIEST_UNWEIGHED;
-      return new Decoded(message, isLight ? (int) sendersWeight : Messages.weigh(message));
+      return new Decoded(message, knownWeight > 0 ? knownWeight : Messages.weigh(message));
     } catch (RuntimeException | Error unreadable) {
       problems.onUnreadable(unreadable);
       return Decoded.UNREADABLE;

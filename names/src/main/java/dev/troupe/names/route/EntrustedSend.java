@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * the name looks for a holder. So nothing overtakes it, although it may have to be sent again.
  */
 final class EntrustedSend extends SendByName implements Porter.Outcome {
-  /** A heavier one would be returned, or cost more to send twice than to search for. */
-  private static final int MOST_BYTES = 8 << 10;
+  /** A heavier one would not be entrusted, and be encoded in vain. */
+  private static final int MOST_BYTES = 4000;
 
   /** Stands for a name in one send that is to be entrusted if it can be. */
   static final class Way<M> extends SingleUse<M> {
