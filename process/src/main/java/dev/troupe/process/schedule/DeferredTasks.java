@@ -107,7 +107,11 @@ final class DeferredTasks {
 
   /** A task for a slot that has found no other on the whole node. */
   @Nullable Task pollInsteadOfSleeping() {
-    return recovery.isOverdue() ? recovery.poll() : null;
+    return hasTaskInsteadOfSleeping() ? recovery.poll() : null;
+  }
+
+  boolean hasTaskInsteadOfSleeping() {
+    return recovery.isOverdue();
   }
 
   private boolean takesRecovery(int slot) {
