@@ -6,8 +6,7 @@ package dev.troupe.process;
  *
  * <p>An overload can fill all the queues at once. Together they fit into the two thirds of the heap
  * that a node should have beyond its live data. The tables are live data, and all shares together
- * fit into the heap. On a heap of under 4 GiB some are raised, so that
- * the largest message fits.
+ * fit into the heap. On a heap of under 4 GiB some are raised, so that the largest message fits.
  */
 public enum HeapShare {
   /** All mailboxes. */

@@ -16,6 +16,7 @@ class HeapShareTest {
 
   @Test
   void theQueuesAndTablesTogetherFitIntoTheHeap() {
-    assertThat(Arrays.stream(HeapShare.values()).mapToDouble(HeapShare::atMost).sum()).isLessThan(1);
+    assertThat(Arrays.stream(HeapShare.values()).mapToDouble(HeapShare::atMost).sum())
+        .isLessThan(1);
   }
 }

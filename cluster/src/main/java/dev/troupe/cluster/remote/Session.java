@@ -128,7 +128,10 @@ final class Session implements Receiver, HeldFrames.Owner {
     if (addresses.remaining() == 0) {
       onControlInOrder(peers.codec.decode(value, SessionControl.class));
     } else if (FrameHeader.isEntrusted(header)) {
-      entrustments.onArrival(held.isEmpty() && decode(value, true, weight) instanceof Decoded decoded && isTakenByThePorter(decoded));
+      entrustments.onArrival(
+          held.isEmpty()
+              && decode(value, true, weight) instanceof Decoded decoded
+              && isTakenByThePorter(decoded));
     } else {
       long sender = addresses.readVarint();
       Decoded decoded = valueLength <= DECODED_AT_ONCE_BYTES ? decode(value, true, weight) : null;
@@ -193,8 +196,7 @@ final class Session implements Receiver, HeldFrames.Owner {
 
   @Override
   public Decoded decode(byte[] encoded) {
-    return Objects.requireNonNull(
-        decode(new Input().wrap(encoded, 0, encoded.length), false, 0));
+    return Objects.requireNonNull(decode(new Input().wrap(encoded, 0, encoded.length), false, 0));
   }
 
   /** A message is decoded once, however many get it. Null if it is not plain. */

@@ -542,7 +542,9 @@ public final class Worker extends TaskThread {
     asleep = true;
     while (asleep && !scheduler.isClosed()) {
       // Whoever submitted just now may have counted on this worker, or found nobody to wake.
-      if (scheduler.hasUnclaimedLiveTasks() || scheduler.deferred.hasTaskFor(slot) || scheduler.deferred.hasTaskInsteadOfSleeping()) {
+      if (scheduler.hasUnclaimedLiveTasks()
+          || scheduler.deferred.hasTaskFor(slot)
+          || scheduler.deferred.hasTaskInsteadOfSleeping()) {
         endSleep();
       } else if (scheduler.loops.awaitRound()) {
         // Or one loop that always wants a round would hide the others' sockets.

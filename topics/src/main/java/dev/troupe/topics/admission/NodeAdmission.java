@@ -1,10 +1,10 @@
 package dev.troupe.topics.admission;
 
-import dev.troupe.topics.submit.Limit;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.topics.AdmissionControl;
+import dev.troupe.topics.submit.Limit;
 import dev.troupe.topics.submit.Submissions;
 import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.TopicLinks;
