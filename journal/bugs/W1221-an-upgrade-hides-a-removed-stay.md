@@ -10,6 +10,8 @@
 
 **What no fix can do.** If a user's only stay in a room ended by a removal, `3cbd999b` has kept nothing, not even the room's name. A client that does not list that room is told `stays_forgotten`, and no gap. A user of whom nothing at all was kept has no record, and is not told even that.
 
+Nothing else can stand in for it. That build stored a user's rooms in `rooms/USER`, `members/ROOM` and `left/USER`, and a removal took its rows out of the first two and wrote nothing to the third. A room's log names only authors. So the folder is the same, but for counters that name no key, whether the user was in room A or in room B. A gap for one of them would be false in the other history, and a gap for both would tell the user of a room that it was never in. Only a signal that names no room can be right in both, which is `stays_forgotten`. That build's `docs/protocol.md` promised no posts "when others removed the user", and it was never released.
+
 In two later runs 1 of 300 pairs was such a stay, and no other lacked a gap. To give it one, the client would have to be told of every room that exists. From `b09d7e51` there was none.
 
 **Test.** `MissedStaysTest#aRoomBeginsWithAGapIfAStayInItIsForgotten`, and the tests of the conversion.
