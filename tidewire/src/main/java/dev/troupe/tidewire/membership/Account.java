@@ -132,6 +132,10 @@ final class Account {
         : Optional.of(isInDoubt ? "the note or the commit of a record" : "a record's promise");
   }
 
+  boolean waitsOnlyForChanges() {
+    return waiting.stream().allMatch(it -> it.errand instanceof Amend);
+  }
+
   boolean hasAnsweredAll() {
     return waiting.isEmpty() && answered == rounds.size();
   }
@@ -257,6 +261,7 @@ final class Account {
       Version touched = draft.touched(effect.room());
       boolean isRemoved = draft.isRemoved(effect.room());
       recent.onStale(user, effect, now);
+      round.invitesARetry = true;
       round.answers.add(() -> request.refuse(stale(effect, touched, isRemoved)));
     } else if (draft.dropsMarkAfter(finished, effect)) { // A successor would miss that room.
       round.earlyAnswers.add(() -> request.refuse(Denied.OVERLOADED));

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -36,6 +37,9 @@ import org.slf4j.LoggerFactory;
  *   <li>It commits the record, even an unchanged one, since what was promised may not be committed.
  *   <li>It spreads the changes and writes the rooms' lists, and then answers.
  * </ol>
+ *
+ * <p>After a stale answer the user stays in the note for a moment, and the promise is kept. So the
+ * next try begins at step 3.
  *
  * <p>Users go through these steps each at its own pace, so a record that is out of reach holds up
  * no other. All that reach a step while its last write is open share the next.
@@ -59,7 +63,12 @@ final class Clerk implements Behavior<ClerkMessage> {
   /** So many of the oldest users are checked for delays. Some may be answered and unfinished. */
   private static final int LOOKED_AT = 32;
 
+  private static final long FOR_A_RETRY = Duration.ofSeconds(2).toNanos();
+  private static final int MOST_KEPT = 512;
+
   private record Promised(Account account, RecordPromise<Stays> promise, Stays stays) {}
+
+  private record Kept(Promised pass, long until) {}
 
   private final Office office;
   private final Saved<Note> note;
@@ -67,6 +76,9 @@ final class Clerk implements Behavior<ClerkMessage> {
   private final JoinLine joins;
   private final Map<String, Account> accounts = new LinkedHashMap<>();
   private final List<Promised> promised = new ArrayList<>();
+
+  /** Oldest first. Each of these accounts stays open, and so in the note. */
+  private final SequencedMap<Account, Kept> kept = new LinkedHashMap<>();
 
   /** The steps that have failed. They are made again at the next look. */
   private final List<Runnable> failed = new ArrayList<>();
@@ -190,17 +202,32 @@ final class Clerk implements Behavior<ClerkMessage> {
   private void proceed(Account account) {
     account.advance();
     if (account.beginPass()) {
-      self.onComplete(
-          office.promise(account.user()),
-          promise -> onPromise(account, promise),
-          failure -> onNoPromise(account, failure));
+      beginPass(account);
     } else if (account.isClosed()) {
-      accounts.remove(account.user(), account);
       busyAt = office.nanoTime();
+      dropIfClosed(account);
     }
     if (account.hasAnsweredAll() && accounts.getOrDefault(account.user(), account) == account) {
       joins.onAnswered(account.user());
       admitJoins();
+    }
+  }
+
+  private void dropIfClosed(Account account) {
+    if (account.isClosed() && !kept.containsKey(account)) {
+      accounts.remove(account.user(), account);
+    }
+  }
+
+  private void beginPass(Account account) {
+    if (kept.remove(account) instanceof Kept(var pass, var _) && account.waitsOnlyForChanges()) {
+      account.onPromised(pass.stays(), false);
+      commit(pass);
+    } else {
+      self.onComplete(
+          office.promise(account.user()),
+          promise -> onPromise(account, promise),
+          failure -> onNoPromise(account, failure));
     }
   }
 
@@ -281,7 +308,13 @@ final class Clerk implements Behavior<ClerkMessage> {
     }
     self.onComplete(
         committed,
-        commit -> onCommit(account, round, commit),
+        commit -> {
+          if (round.invitesARetry && kept.size() < MOST_KEPT) {
+            var next = new Promised(account, pass.promise(), round.stays);
+            kept.put(account, new Kept(next, office.nanoTime() + FOR_A_RETRY));
+          }
+          onCommit(account, round, commit);
+        },
         failure -> {
           if (WARNINGS.admits(office.nanoTime())) {
             LOG.warn("A user's record has to be written again: {}", failure.getMessage());
@@ -366,6 +399,9 @@ final class Clerk implements Behavior<ClerkMessage> {
     List<Runnable> steps = List.copyOf(failed);
     failed.clear();
     steps.forEach(Runnable::run);
+    while (!kept.isEmpty() && office.nanoTime() - kept.firstEntry().getValue().until() > 0) {
+      dropIfClosed(kept.pollFirstEntry().getKey());
+    }
     listing.retry();
     joins.expire();
     warnOfDelay();

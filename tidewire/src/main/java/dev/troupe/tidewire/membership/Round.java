@@ -27,6 +27,9 @@ final class Round {
   /** They wait for the user's {@link Spares} to go, if the commit makes those needless. */
   final List<Pid<Boolean>> sweeps = new ArrayList<>(0);
 
+  /** Whether it turns a request back, whose sender will probably try again at once. */
+  boolean invitesARetry;
+
   long committedAt;
   boolean isSpread;
 

@@ -134,6 +134,22 @@ class ClerkTest {
   }
 
   @Test
+  void theTryThatFollowsAStaleOneNeedsOnlyItsCommit() {
+    Done joined = (Done) await(join("ada", "hall"));
+    var stale = remove("ada", "hall", Version.NONE);
+    world.run(A_MOMENT);
+    assertThat(stale.getNow(null)).isInstanceOf(Stale.class);
+    int saves = world.saves;
+
+    var removed = remove("ada", "hall", joined.touched());
+    var savesByThen = removed.thenApply(_ -> world.saves);
+    world.run(A_MOMENT);
+
+    assertThat(removed.getNow(null)).isInstanceOf(Done.class);
+    assertThat(savesByThen).isCompletedWithValue(saves);
+  }
+
+  @Test
   void aUserCannotFendOffItsRemovalByJoiningAgainAndAgain() {
     await(join("ada", "hall"));
     Stale first = (Stale) await(remove("ada", "hall", Version.NONE));

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /** One record on its seats, as in Paxos. Each message to a seat and back has its own fate. */
@@ -59,7 +60,7 @@ final class Replicas {
   /** The others are filled again from the first, in a new era. */
   void loseAllDisksButTheFirst() {
     era++;
-    chosen = new Head(++ballots, seats.getFirst().value);
+    chosen = new Head(nextBallot(), seats.getFirst().value);
     for (Seat seat : seats) {
       seat.promised = chosen.ballot();
       seat.ballot = chosen.ballot();
@@ -69,8 +70,13 @@ final class Replicas {
 
   CompletableFuture<RecordPromise<Stays>> promise() {
     CompletableFuture<RecordPromise<Stays>> result = withTimeout();
-    agenda.later(() -> gatherPromises(++ballots, result));
+    agenda.later(() -> gatherPromises(nextBallot(), result));
     return result;
+  }
+
+  /** The numbers between two ballots order the commits of the first. */
+  private long nextBallot() {
+    return ++ballots << 20;
   }
 
   private void gatherPromises(long ballot, CompletableFuture<RecordPromise<Stays>> result) {
@@ -119,7 +125,7 @@ final class Replicas {
     private final long ballot;
     private final Stays value;
     private final long eraThen;
-    private int copies;
+    private int commits;
 
     Promise(long ballot, Stays value, long era) {
       this.ballot = ballot;
@@ -145,18 +151,24 @@ final class Replicas {
     @Override
     public CompletableFuture<RecordCommit> commit(Stays next) {
       CompletableFuture<RecordCommit> result = withTimeout();
-      agenda.later(() -> seats.forEach(seat -> agenda.send(() -> accept(seat, next, result))));
+      var head = new Head(ballot + commits++, next);
+      var copies = new AtomicInteger();
+      agenda.later(
+          () -> seats.forEach(seat -> agenda.send(() -> accept(seat, head, copies, result))));
       return result;
     }
 
-    private void accept(Seat seat, Stays next, CompletableFuture<RecordCommit> result) {
+    private void accept(
+        Seat seat, Head head, AtomicInteger copies, CompletableFuture<RecordCommit> result) {
       if (!seat.isAway && seat.promised <= ballot) {
         seat.promised = ballot;
-        seat.ballot = ballot;
-        seat.value = next;
-        if (++copies == majority()) {
-          choose(new Head(ballot, next));
-          agenda.send(() -> result.complete(new RecordCommit(copies >= 3)));
+        if (head.ballot() > seat.ballot) {
+          seat.ballot = head.ballot();
+          seat.value = head.value();
+        }
+        if (copies.incrementAndGet() == majority()) {
+          choose(head);
+          agenda.send(() -> result.complete(new RecordCommit(copies.get() >= 3)));
         }
       }
     }
