@@ -2,6 +2,7 @@ package dev.troupe.tidewire.chat;
 
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.StateUnavailableException;
+import dev.troupe.tidewire.membership.Fanout;
 import dev.troupe.tidewire.stays.Stay;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Exporter;
@@ -29,12 +30,12 @@ record Absences(Chat chat, Missed.Notifier notifier) implements Exporter<Post> {
         byRoom.computeIfAbsent(post.topic(), _ -> new ArrayList<>()).add(post);
       }
     }
-    Map<String, List<String>> members = InChunks.each(byRoom.keySet(), this::membersOf).get();
+    Map<String, List<String>> members = Fanout.readEach(byRoom.keySet(), this::membersOf).get();
     var offline = new HashSet<String>();
     members.values().forEach(offline::addAll);
     offline.removeAll(chat.witnesses().sessionsOf(offline).get().keySet());
     Map<String, Map<String, Long>> joins =
-        InChunks.each(offline, user -> joinsOf(user, byRoom.keySet())).get();
+        Fanout.readEach(offline, user -> joinsOf(user, byRoom.keySet())).get();
     var calls = new Calls(notifier);
     for (var room : byRoom.entrySet()) {
       var joined = new LinkedHashMap<String, Long>();

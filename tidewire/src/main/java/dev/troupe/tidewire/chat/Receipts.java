@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.troupe.process.Pid;
 import dev.troupe.tidewire.conversation.ReadMarks;
+import dev.troupe.tidewire.membership.Fanout;
 import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.HashMap;
@@ -72,7 +73,7 @@ final class Receipts implements ReadMarks.Listener {
   }
 
   private CompletableFuture<Map<String, Position>> marksOf(List<String> users, String room) {
-    return InChunks.each(
+    return Fanout.readEach(
             users,
             user -> chat.readMarks().of(user).thenApply(all -> Optional.ofNullable(all.get(room))))
         .thenApply(

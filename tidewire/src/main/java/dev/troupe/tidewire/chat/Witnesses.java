@@ -6,6 +6,7 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
+import dev.troupe.tidewire.membership.Fanout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -73,7 +74,7 @@ final class Witnesses {
 
   /** How many sessions each of these users has, if any. It fails if a presence cannot be read. */
   CompletableFuture<Map<String, Integer>> sessionsOf(Collection<String> users) {
-    return InChunks.each(users, user -> chat.presenceOf(user).read()).thenCompose(this::confirm);
+    return Fanout.readEach(users, user -> chat.presenceOf(user).read()).thenCompose(this::confirm);
   }
 
   private CompletableFuture<Map<String, Integer>> confirm(

@@ -1,13 +1,18 @@
 package dev.troupe.tidewire.membership;
 
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a task for each of many items, a bounded number at a time. */
 public final class Fanout<T> {
+  private static final int READS_AT_ONCE = 512;
+
   private final Iterator<T> rest;
   private final Function<? super T, ? extends CompletableFuture<?>> task;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
@@ -33,6 +38,17 @@ public final class Fanout<T> {
       fanout.goOn();
     }
     return fanout.result;
+  }
+
+  /** Reads something for each of many names. It fails if any read does. */
+  public static <V> CompletableFuture<Map<String, V>> readEach(
+      Collection<String> names, Function<String, CompletableFuture<V>> read) {
+    var found = new ConcurrentHashMap<String, V>();
+    return forEach(
+            List.copyOf(names),
+            READS_AT_ONCE,
+            name -> read.apply(name).thenAccept(value -> found.put(name, value)))
+        .thenApply(_ -> found);
   }
 
   /** It loops over tasks that end at once, so that they do not deepen the stack. */

@@ -67,11 +67,6 @@ public record Stays(
     return new Stays(era, version, open, ended, Math.max(1, forgotten), leaves, removals, floor);
   }
 
-  /** Whether {@link #after} may be given the revision's effect, and then yields its version. */
-  public boolean isFollowedBy(Revision revision) {
-    return revision.era() == era && revision.version() == version + 1 && revision.effect() != null;
-  }
-
   /** The record after these changes, each of which is a version. It checks no base and no limit. */
   public Stays after(List<? extends Effect> effects) {
     var draft = new Draft(this);
