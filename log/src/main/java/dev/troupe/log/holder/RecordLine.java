@@ -3,6 +3,7 @@ package dev.troupe.log.holder;
 import dev.troupe.cluster.protocol.Host;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.IntSupplier;
 
 /**
  * Gives {@linkplain RecordRound rounds of records} their turns. A dead node's users all ask at
@@ -16,7 +17,7 @@ final class RecordLine {
   private static final int PER_STEP = 1024;
 
   private final Host<?> host;
-  private final int atOnce;
+  private final IntSupplier atOnce;
 
   /** The askers bound it. */
   private final Queue<RecordRound> waiting = new ArrayDeque<>();
@@ -25,18 +26,19 @@ final class RecordLine {
   private long bytes;
   private boolean isDue;
 
-  private RecordLine(Host<?> host, int atOnce) {
+  private RecordLine(Host<?> host, IntSupplier atOnce) {
     this.atOnce = atOnce;
     this.host = host;
   }
 
   /** No commit waits behind these. A crowd must get through, also if a slow seat takes a second. */
   static RecordLine ofReads(Host<?> host) {
-    return new RecordLine(host, 8192);
+    return new RecordLine(host, () -> 8192);
   }
 
-  static RecordLine ofWrites(Host<?> host) {
-    return new RecordLine(host, 512);
+  /** What waits at each seat stays the same in a large cluster, whose rounds take longer. */
+  static RecordLine ofWrites(Host<?> host, IntSupplier nodes) {
+    return new RecordLine(host, () -> 64 * Math.max(8, nodes.getAsInt()));
   }
 
   void add(RecordRound round) {
@@ -51,7 +53,7 @@ final class RecordLine {
   }
 
   private boolean mayBegin() {
-    return !waiting.isEmpty() && running < atOnce && bytes < MOST_BYTES;
+    return !waiting.isEmpty() && running < atOnce.getAsInt() && bytes < MOST_BYTES;
   }
 
   private void beginSoon() {
