@@ -59,6 +59,7 @@ public final class WriteCoordinator {
    */
   private static final int MANY_PACED = 32;
 
+  /** The same for the weight of those that may linger. */
   private static final int MANY_LINGERING = 1024;
 
   /** For so long after two writes have overlapped, a lingering one is taken for part of a flow. */
@@ -115,6 +116,7 @@ public final class WriteCoordinator {
   private long lastBatch;
   private long begun;
   private int paced;
+  private int lingering;
   private long overlappedAt;
 
   /** A delta is acknowledged when it is on {@code copies} disks. */
@@ -164,8 +166,9 @@ public final class WriteCoordinator {
    */
   private void start(DeltaDelivery delivery, WriteUrgency urgency) {
     delivery.isPaced = urgency == WriteUrgency.PACED;
-    boolean isOneOfMany =
-        delivery.isPaced ? ++paced > MANY_PACED : deliveries.size() >= MANY_LINGERING;
+    paced += delivery.isPaced ? 1 : 0;
+    lingering += delivery.isPaced ? 0 : delivery.delta.weight();
+    boolean isOneOfMany = delivery.isPaced ? paced > MANY_PACED : lingering > MANY_LINGERING;
     long now = host.nanoTime();
     overlappedAt = deliveries.isEmpty() ? overlappedAt : now;
     boolean isAlone = delivery.isPaced ? deliveries.isEmpty() : now - overlappedAt >= FLOW_LASTS;
@@ -436,6 +439,7 @@ public final class WriteCoordinator {
   private void end(DeltaDelivery delivery, WriteOutcome outcome) {
     delivery.ended = true;
     paced -= delivery.isPaced ? 1 : 0;
+    lingering -= delivery.isPaced ? 0 : delivery.delta.weight();
     deliveries.remove(delivery);
     delivery.done.accept(outcome, delivery.displaced());
   }

@@ -16,7 +16,7 @@ record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
   private static final Logger LOG = LoggerFactory.getLogger(SetUp.class);
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
-  /** Millions of sessions at once would announce more presence than a node lets be in flight. */
+  /** A sign-in that waited behind millions would run out of time. */
   private static final int USERS_PER_WAVE = 20_000;
 
   private static final int LULL = 20_000;
@@ -43,10 +43,7 @@ record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
     Crowd crowd = traffic.crowd();
     int[] users = traffic.residents().users();
     for (int from = 0; from < users.length; from += USERS_PER_WAVE) {
-      await(
-          stage,
-          "a wave of sessions to sign in",
-          () -> stage.witness().waiting() + writesInFlight() < LULL);
+      await(stage, "a wave of sessions to sign in", () -> stage.witness().waiting() < LULL);
       crowd.admit(Arrays.copyOfRange(users, from, Math.min(users.length, from + USERS_PER_WAVE)));
     }
     LOG.info("Sessions are open");
