@@ -712,6 +712,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1461](W1461-ready-before-the-conversion-is-known.md). A node is ready before it knows of the conversion
 - [W1462](W1462-a-join-after-its-own-leave-needs-a-pong.md). A join after the session's own leave needs another pong
 - [T1580](T1580-a-slow-node-refuses-its-own-posts-for-good.md). A slow node that has seen no calm refuses its own posts for good
+- [R1820](R1820-a-starved-node-yields-too-slowly-and-falls-over.md). A starved node yields too slowly, and then falls over
 - [W1550](W1550-a-slow-check-collapses-its-room.md). A check of 200 ms collapses its room
 - [D1430](D1430-a-dead-nodes-seats-are-repaired-too-late.md). On full cores, a dead node's seats are repaired too late (*open*)
 - [D1400](D1400-a-late-home-is-passed-over.md). A home that is a little late is passed over, and must fetch it all

@@ -11,12 +11,16 @@ import java.util.Queue;
  *
  * <p><b>Invariant:</b> the rounds that seats work on weigh little more than {@link #MOST_BYTES},
  * however many wait, and an opening that has begun goes before those that have not. About 30,000
- * begin in a second at most.
+ * begin in a second at most. A line that has lasted for seconds gets up to four times the bytes:
+ * round trips are long on a busy cluster, and the logs that wait take no commit at all.
  */
 final class Openings {
   private static final int AT_ONCE = 128;
   private static final Duration BETWEEN_BATCHES = Duration.ofMillis(4);
   private static final int MOST_BYTES = 1 << 20;
+
+  private static final long BETWEEN_WIDENINGS = Duration.ofSeconds(2).toNanos();
+  private static final int MOST_WIDENINGS = 2;
 
   /** What a round costs a seat apart from its head. */
   private static final int ROUND_BYTES = 256;
@@ -38,6 +42,7 @@ final class Openings {
   private int expectedBytes = MOST_EXPECTED_BYTES;
   private long lastEndedAt;
   private boolean isDue;
+  private long lineBeganAt;
 
   Openings(Host<?> host) {
     this.host = host;
@@ -49,6 +54,9 @@ final class Openings {
    * after a pause begins with a few, which tell.
    */
   Turn toPromise(Runnable start) {
+    if (promises.isEmpty()) {
+      lineBeganAt = host.nanoTime();
+    }
     if (bytes == 0 && promises.isEmpty()) {
       long pause = Math.min(host.nanoTime() - lastEndedAt, FORGETS_AFTER_NANOS);
       expectedBytes =
@@ -82,10 +90,12 @@ final class Openings {
 
   private void beginMore() {
     isDue = false;
-    while (bytes < MOST_BYTES && commits.poll() instanceof Turn next) {
+    long lasted = promises.isEmpty() ? 0 : host.nanoTime() - lineBeganAt;
+    int most = MOST_BYTES << Math.min(MOST_WIDENINGS, lasted / BETWEEN_WIDENINGS);
+    while (bytes < most && commits.poll() instanceof Turn next) {
       next.begin(0);
     }
-    while (bytes < MOST_BYTES && begun < AT_ONCE && promises.poll() instanceof Turn next) {
+    while (bytes < most && begun < AT_ONCE && promises.poll() instanceof Turn next) {
       if (begun++ == 0) {
         host.schedule(BETWEEN_BATCHES, this::beginBatch);
       }

@@ -29,6 +29,9 @@ final class DeferredTasks {
 
   private static final long STARVED_AFTER_NANOS = 5_000_000_000L;
 
+  /** A crowd that is let in by slices leaves shorter gaps. */
+  private static final long BETWEEN_CROWDS_NANOS = 1_000_000_000;
+
   /** Overdue signals leave live work an eighth of the time. */
   static final int OVERDUE_TO_LIVE = 7;
 
@@ -38,9 +41,10 @@ final class DeferredTasks {
   private final Waves recovery = new Waves();
   private final int firstSlot;
 
-  // The watchdog writes these four.
-  private long backlogSeenAt = System.nanoTime() - BETWEEN_BACKLOGS_NANOS;
+  // The watchdog writes these five.
+  private long backlogSeenAt = System.nanoTime() - BETWEEN_CROWDS_NANOS;
   private long backlogBegan;
+  private long crowdBegan;
   private volatile boolean isPressing;
   private volatile boolean isStarved;
 
@@ -68,15 +72,17 @@ final class DeferredTasks {
   /** For the watchdog, in each tick. */
   void onLook(long now) {
     boolean goesOn = now - backlogSeenAt < BETWEEN_BACKLOGS_NANOS;
+    boolean isOfOneCrowd = now - backlogSeenAt < BETWEEN_CROWDS_NANOS;
     if (hasBacklog()) {
+      crowdBegan = isOfOneCrowd ? crowdBegan : now;
       backlogBegan = goesOn ? backlogBegan : now;
       backlogSeenAt = now;
     }
-    if (isPressing != (goesOn && now - backlogBegan > PRESSING_AFTER_NANOS)) {
-      isPressing = !isPressing;
-    }
-    if (isStarved != (goesOn && now - backlogBegan > STARVED_AFTER_NANOS)) {
+    if (isStarved != (isOfOneCrowd && now - crowdBegan > STARVED_AFTER_NANOS)) {
       isStarved = !isStarved;
+    }
+    if (isPressing != (isStarved || (goesOn && now - backlogBegan > PRESSING_AFTER_NANOS))) {
+      isPressing = !isPressing;
     }
   }
 

@@ -147,6 +147,8 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<SupervisorRequest
   }
 
   private void launch(Context<SupervisorRequest> self, DynamicChild<K, M> child) {
+    // With one turn for each pass of a long queue it would be what a whole crowd waits for.
+    self.setUrgent(WorkClass.current() == WorkClass.RECOVERY);
     child.enter(State.STARTING, self.sendAfter(policy.startTimeout(), new Keyed.Deadline<>(child)));
     child.launched(self.processes().nanoTime());
     Launch<M> launch;

@@ -122,7 +122,9 @@ class DeferredTasksTest {
     for (int i = 0; i < 500; i++) {
       assertThat(deferred.poll(0)).isNotNull();
     }
-    look(deferred, began, 5200, 5500);
+    look(deferred, began, 5200, 5900);
+    assertThat(deferred.timesLive()).as("a short gap does not end it").isEqualTo(3);
+    look(deferred, began, 5900, 6300);
 
     assertThat(deferred.timesLive()).isOne();
   }

@@ -1,0 +1,13 @@
+# R1820. A starved node yields too slowly, and then falls over
+
+**Found by** the seventh run on thirty machines, where node 0 lost three to four of its eight cores to its host.
+
+**Cause.** It handed over 250 rooms a second in the order of a hash table, so after 40 s it still had five sixths of its work as an owner. It kept its clients however late it was. Its queues reached a second, and its streams ended. Only three of thirty nodes could yield at once, and six were starved.
+
+**Fix.** A drain moves the processes first that have handled the most. A yield has a pace of its own and no deadline, since a move costs the node about as much as ten posts. A sixth of the members may yield. One whose work has still waited 600 ms in 20 of 32 seconds rests in its place, and so sends its clients away.
+
+**Test.** `DrainPaceTest#theBusiestLeaveFirst`, `YieldingTest#itIsSlowerThanADrainUntilOneBegins` and `HealthTest#oneThatStallsAlthoughItHasYieldedRestsInItsPlaceUntilItIsWell`. They were written with the fix, and not run without it. No test starves a real node until it rests.
+
+**Measured** on four nodes of two cores, of which one had one core for 30 s: 34,447 posts were refused and 17,904 failed before, and none afterwards. The store changed in between too, so that is not this change's gain alone.
+
+**Cost.** "Busiest" goes by all that a process has ever handled, and not by its present rate.
