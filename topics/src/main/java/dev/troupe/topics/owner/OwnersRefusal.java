@@ -4,8 +4,8 @@ import dev.troupe.topics.Receipt;
 import dev.troupe.topics.submit.Limit;
 
 /** An owner's answer to a request that it does not admit, and the cause. */
-record Refusal(Limit limit, Receipt.Overloaded receipt) {
-  Refusal(Limit limit) {
+record OwnersRefusal(Limit limit, Receipt.Overloaded receipt) {
+  OwnersRefusal(Limit limit) {
     this(limit, new Receipt.Overloaded());
   }
 }
