@@ -720,4 +720,5 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D1670](D1670-a-burst-on-very-slow-disks-costs-names.md). A burst on very slow disks costs names (*open*)
 - [W1671](W1671-a-signal-is-late-in-a-one-way-cut.md). A signal is late in a one-way cut, beside crashes (*open*)
 - [W1672](W1672-a-join-goes-unanswered-in-calm.md). A join or leave goes unanswered in calm
+- [W1760](W1760-a-post-follows-an-interruption.md). A post follows `interrupted`
 - [R1790](R1790-a-worker-at-a-brief-lock-is-replaced.md). A worker that waits at a brief lock is replaced

@@ -61,6 +61,7 @@ final class Remainders {
   private final Context<SessionMessage> self;
   private final Chat chat;
   private final Client client;
+  private final Following.Listener session;
   private final Arrears arrears;
 
   /** By room, in the order of their turns, so that one which is out of reach holds up no other. */
@@ -72,10 +73,16 @@ final class Remainders {
   private boolean isBusy;
   private int failures;
 
-  Remainders(Context<SessionMessage> self, Chat chat, Client client, Arrears arrears) {
+  Remainders(
+      Context<SessionMessage> self,
+      Chat chat,
+      Client client,
+      Following.Listener session,
+      Arrears arrears) {
     this.self = self;
     this.chat = chat;
     this.client = client;
+    this.session = session;
     this.arrears = arrears;
   }
 
@@ -138,7 +145,7 @@ final class Remainders {
     self.onComplete(
         chat.events(need.room(), new Position(after.epoch(), through + 1), POSTS_A_PAGE, after),
         page -> {
-          if (arrears.stillHas(need)) {
+          if (mayTell(need)) {
             onPage(rest, need, page, through - after.offset(), through, until);
           }
           goOn();
@@ -171,6 +178,11 @@ final class Remainders {
     rest.movedAt = chat.nanoTime();
   }
 
+  /** An interrupted client hears nothing of its rooms, so the page is read again afterwards. */
+  private boolean mayTell(Need need) {
+    return session.isSignedIn() && arrears.stillHas(need);
+  }
+
   private void goOn() {
     failures = 0;
     self.pid().send(new Next());
@@ -182,7 +194,7 @@ final class Remainders {
       long patience =
           (chat.backend().hasANodeFallenSilent() ? PATIENCE : OUTLASTS_A_RESTART).toNanos();
       for (Rest rest : open.values()) {
-        if (chat.nanoTime() - rest.movedAt >= patience && arrears.stillHas(rest.need)) {
+        if (chat.nanoTime() - rest.movedAt >= patience && mayTell(rest.need)) {
           arrears.skipRest(rest.need);
         }
       }

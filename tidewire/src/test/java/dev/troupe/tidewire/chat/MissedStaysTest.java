@@ -5,6 +5,7 @@ import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.process.Reason;
 import dev.troupe.tidewire.stays.Effect;
 import dev.troupe.tidewire.stays.Stay;
 import dev.troupe.tidewire.stays.Stays;
@@ -377,6 +378,25 @@ class MissedStaysTest {
     assertThat(laptop.next(Notice.Answer.class)).isEqualTo(new Notice.Done(2));
     assertThat(laptop.say(ROOM, "hello?")).isInstanceOf(Notice.Refused.class);
     assertThat(laptop.events).isEmpty();
+  }
+
+  /** W1760. */
+  @Test
+  void aPageThatArrivesAfterAnInterruptionWaitsForTheNextSignIn() {
+    stayWith("first");
+    home.pagesArrive = new CompletableFuture<>();
+    laptop.signIn(chat);
+    assertThat(home.aPageIsRead).succeedsWithin(PATIENCE);
+    laptop.session().send(new FromUser.Interrupted(Reason.NO_CONNECTION));
+    laptop.next(Notice.Interrupted.class);
+
+    home.pagesArrive.complete(true);
+    assertThat(laptop.say(ROOM, "hello?")).isInstanceOf(Notice.Refused.class);
+    assertThat(laptop.events).isEmpty();
+
+    laptop.session().send(new FromUser.Copied());
+    laptop.next(Notice.Left.class);
+    assertThat(laptop.takeHeard()).containsExactly("first");
   }
 
   @Test
