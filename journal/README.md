@@ -60,6 +60,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Slowness makes no work](slowness-makes-no-work.md): admission, urgent leases, and the budget of every other loop.
 - [Short pauses, serial threads and starved nodes](short-pauses-and-serial-threads.md): the pause goal, the compiler's traps, who gets a core first, and a node that yields.
 - [Heads in a table](heads-in-a-table.md): a writer that only journals, sealing and reads beside it, and how to erase a record.
+- [Copies across zones](copies-across-zones.md): which disks may acknowledge a commit, and how a slow home catches up.
 - [The loops of the logs](steady-logs.md): a budget for each hedge and retry, and shares of the store.
 - [The journal's own files](the-journals-own-files.md): what each torn, stale or damaged page means.
 - [Waiting once for a round](waiting-once-for-a-round.md): fewer threads and packets for a commit, and a home that is late.

@@ -6,9 +6,9 @@
 
 **Cause.** [The samples](../heads-in-a-table.md#a-dead-nodes-seats-on-thirty-machines) show that the repairs of spares held all 512 places, so an heir fetched few names. A group takes no further step until its new home has all blocks. The 61 shards are probably those that so kept the first dead node beside two of the zone. That was not traced.
 
-**What was tried.** A line for homes apart from spares cured the case above in the simulator, but [not on thirty machines](D1581-a-death-and-a-zone-lose-posts-that-a-slow-home-missed.md). The simulator found further holes. [A patch](../../experiments/missed-commits-first/repairs.patch) has a rule and a story for each, which loses posts without it. **It is not applied:** nobody has tried to break it, and it has met neither the whole suite nor real nodes.
+**What was tried.** A line for homes apart from spares cured the case above in the simulator, but [not on thirty machines](D1581-a-death-and-a-zone-lose-posts-that-a-slow-home-missed.md). The simulator found further holes. [A patch](../../experiments/missed-commits-first/repairs.patch) had a rule and a story for each. It was never applied.
 
-| What the passed-over home does meanwhile | Seconds from the death to the zone's | One line | Two lines, as today | The patch | The rule |
+| What the passed-over home does meanwhile | Seconds from the death to the zone's | One line | Two lines | The patch | The rule |
 | --- | --- | --- | --- | --- | --- |
 | Its spares wait for starved nodes | 90 | Lost | Kept | Kept | Homes have their own line |
 | It fetches another shard from a starved node | 30 | Lost | Lost | Kept | A free place goes to the shard that holds fewest. By turns, the slowest came to hold all |
@@ -19,8 +19,8 @@
 | Nothing: no later commit shows it the gap | 30 | Lost | Lost | Kept | When a home goes away, a spare offers once more what it took before. It had offered nothing until the heir came |
 | The same | 90 | Kept | Kept | Kept | The heir has come by then |
 
-**When a loss is signalled.** A read of a post whose three disks are away fails within 5 s, and skips nothing. The loss is recorded when an operator declares those nodes down, with no restart. Until then the disks may come back. Nobody who does not read is told.
+**What has changed since.** [No post hangs on a repair](../copies-across-zones.md) unless two seats had failed when it was made. A slow home gets its commits late and in order, spares hand over in pages, and groups that have lost a seat go first. The story at 2 and 4 ms a row was lost because the urgent jobs stood in one queue behind the others. It is now kept, with 100 rooms where it had 400.
 
-**Why it is open.** None of this was measured on real machines, and the simulator has no cost of CPU. The order of repairs is better, but their rate is the same: nothing slows the posts for a home that is far behind. A seat does not count a block's live copies. It judges by the gap's size and by whether a seat is away, so a large gap still waits beside an heir's histories. Repairs get a quarter of each stripe by the clock, which on a starved node is far less work. An heir's merges also took up to 35 s on the slowest node.
+**Why it is open.** Nobody has measured the time to replace a seat on thirty machines since. An heir still fetches a name at a time, and its merges took up to 35 s on the slowest node. Placement also knows nothing of sick nodes. On nine real nodes, one of which took 8 s a sync, some groups stopped when a zone died 75 s after a node, before and after these changes. That node had probably become their heir, which was not traced. No post was lost.
 
-**Test.** `PassedOverStoriesTest`, with nine nodes and one seed, has the first row, and the patch has the others. Its starved nodes send four messages a second to each peer, which is far slower than the real ones.
+**Test.** `PassedOverStoriesTest` has the rules. None shows what is open.

@@ -41,6 +41,7 @@ public final class OfferServer {
   private final LogSeats seats;
   private final StorePipeline store;
   private final Questions questions;
+  private final FullDisks fullDisks;
   private final Repairs repairs;
   private final Queue<Runnable> waiting = new ArrayDeque<>();
   private int running;
@@ -53,11 +54,13 @@ public final class OfferServer {
       LogSeats seats,
       StorePipeline store,
       Questions questions,
+      FullDisks fullDisks,
       Repairs repairs) {
     this.host = host;
     this.seats = seats;
     this.store = store;
     this.questions = questions;
+    this.fullDisks = fullDisks;
     this.repairs = repairs;
     owedUntil = host.nanoTime();
   }
@@ -107,7 +110,7 @@ public final class OfferServer {
     boolean serves = seats.serves(shard, asked.roster());
     switch (asked.question()) {
       case LogQuestion.Offer(List<SeatEntry> all) when serves -> merge(from, shard, all, reply);
-      case LogQuestion.Mentions(List<Mention> all) when serves && !awaitsCommits() ->
+      case LogQuestion.Mentions(List<Mention> all) when serves && !awaitsCommits() && !fullDisks.isFull() ->
           tellHowWhole(from, shard, all, false, reply);
       default -> reply.accept(Questions.NONE);
     }

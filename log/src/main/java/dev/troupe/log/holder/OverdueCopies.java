@@ -56,7 +56,7 @@ final class OverdueCopies {
     }
     owed.tickets.add(ticket);
     owed.highest = outline.version();
-    owed.endsWithRecords = outline.newest() instanceof EntryOutline.Newest it && it.weight() > 0;
+    owed.endsWithRecords = QuorumRound.hasRecords(outline);
     count(owed, round.weight);
     byName.put(round.operation.name(), owed);
     return true;

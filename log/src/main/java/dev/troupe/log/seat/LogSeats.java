@@ -97,6 +97,11 @@ public final class LogSeats {
     return lacking.intersects(homes);
   }
 
+  /** The same for one shard. */
+  public boolean lacksBlocks(int shard) {
+    return lacking.get(shard) && isHome(shard);
+  }
+
   void doubt(int shard) {
     doubted.set(shard);
   }

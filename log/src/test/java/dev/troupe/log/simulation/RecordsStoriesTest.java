@@ -308,6 +308,25 @@ class RecordsStoriesTest extends RecordsStories {
   }
 
   @Test
+  void aFullHomeTakesNoRecordsAndFetchesThemOnceItHasRoom() {
+    start(5);
+    Machine full = seats().get(1);
+    HeldLog log = open(seats().get(3), ID);
+    LogDisk.of(full).setNearlyFull(true);
+    simulation.runFor(ofSeconds(3));
+
+    post(log, 20, 1);
+    log = open(seats().get(3), ID);
+    simulation.runFor(ofSeconds(10));
+    assertThat(LogDisk.of(full).recovered().usedBytes()).isLessThan(100);
+
+    LogDisk.of(full).setNearlyFull(false);
+    simulation.runFor(ofSeconds(10));
+    seats().stream().filter(it -> it != full).forEach(Machine::crash);
+    assertThat(read(full, log.tip())).isEqualTo(numbers(1, 20));
+  }
+
+  @Test
   void aRestoreBeginsANewEpochAndKeepsWhatTheBackupHas() {
     start(3);
     HeldLog log = open(cluster.machine(0), ID);
