@@ -110,7 +110,8 @@ public final class OfferServer {
     boolean serves = seats.serves(shard, asked.roster());
     switch (asked.question()) {
       case LogQuestion.Offer(List<SeatEntry> all) when serves -> merge(from, shard, all, reply);
-      case LogQuestion.Mentions(List<Mention> all) when serves && !awaitsCommits() && !fullDisks.isFull() ->
+      case LogQuestion.Mentions(List<Mention> all)
+          when serves && !awaitsCommits() && !fullDisks.isFull() ->
           tellHowWhole(from, shard, all, false, reply);
       default -> reply.accept(Questions.NONE);
     }

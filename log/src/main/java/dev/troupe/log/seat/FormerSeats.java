@@ -105,7 +105,7 @@ public final class FormerSeats {
 
   /** Returns the names that have no blocks any more. */
   private MergePage<EntryDigest> dropSome(Entries entries, int shard, Bytes after) {
-    MergePage<EntryDigest> page = MergePage.ofDigests(entries, shard, after);
+    MergePage<EntryDigest> page = MergePage.ofDigests(entries, shard, after, 1);
     List<EntryDigest> dropped = new ArrayList<>();
     long enough = entries.bytesTouched() + BYTES_AT_ONCE;
     for (EntryDigest digest : page.items()) {

@@ -6,8 +6,10 @@ import dev.troupe.log.wire.EntryDigest;
 import dev.troupe.log.wire.Floor;
 import dev.troupe.log.wire.LogMessage.Compared;
 import dev.troupe.log.wire.LogMessage.Standing;
+import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * have had all copies, unless some store says that it has merged since.
  */
 final class Merge {
+  /** Pages grow while they take less, and shrink when they take twice as long. */
+  private static final long PAGE_NANOS = Duration.ofSeconds(1).toNanos();
+
   final int shard;
   final Roster roster;
 
@@ -53,6 +58,7 @@ final class Merge {
   /** The earliest time of day among the sources, so that no wrong clock abandons a head. */
   private long agreedMillis;
 
+  private int scale = 1;
   private boolean hasChosen;
   private boolean hasFoundLoss;
   private boolean hasFoundThirdCopies;
@@ -98,6 +104,22 @@ final class Merge {
   /** Whether it knows whom to merge from. */
   boolean hasChosen() {
     return hasChosen;
+  }
+
+  int scale() {
+    return scale;
+  }
+
+  /**
+   * On busy nodes a page waits far longer than it takes, so large ones end a merge sooner. Nobody
+   * waits for a sweep.
+   */
+  void onPageTook(long nanos) {
+    if (nanos > 2 * PAGE_NANOS) {
+      scale = Math.max(scale / 2, 1);
+    } else if (nanos < PAGE_NANOS && sweep.equals(Ballot.NONE)) {
+      scale = Math.min(2 * scale, MergePage.LARGEST_SCALE);
+    }
   }
 
   /** Whether it waits for the view to record a loss. */
@@ -173,29 +195,41 @@ final class Merge {
   }
 
   private void compareAbove(Bytes after) {
+    int times = scale;
     merges.onRows(
         this,
-        entries -> MergePage.ofDigests(entries, shard, after),
+        entries -> MergePage.ofDigests(entries, shard, after, times),
         known -> merges.comparePage(this, sources.element(), after, known, this::onCompared));
   }
 
   private void onCompared(Compared answer) {
     agreedMillis = Math.min(agreedMillis, answer.wallMillis());
     Floor theirs = floor = floor == null ? answer.floor() : floor;
-    if (answer.newer().isEmpty() && answer.through().isPresent()) {
-      compareAbove(answer.through().get());
-      return;
+    Runnable lastStep =
+        () -> merges.onHeads(this, heads -> heads.raiseFloor(shard, theirs), _ -> onSourceDone());
+    take(answer.newer(), () -> answer.through().ifPresentOrElse(this::compareAbove, lastStep));
+  }
+
+  /** In small jobs, since commits wait behind each. */
+  private void take(List<SeatEntry> newer, Runnable then) {
+    List<List<SeatEntry>> parts = MergePage.partsOf(newer);
+    var left = new int[] {parts.size()};
+    for (List<SeatEntry> part : parts) {
+      merges.onHeads(
+          this,
+          heads -> {
+            part.forEach(it -> heads.merge(shard, it));
+            return part.size();
+          },
+          _ -> {
+            if (--left[0] == 0) {
+              then.run();
+            }
+          });
     }
-    merges.onHeads(
-        this,
-        heads -> {
-          answer.newer().forEach(it -> heads.merge(shard, it));
-          if (answer.through().isEmpty()) {
-            heads.raiseFloor(shard, theirs);
-          }
-          return answer.through();
-        },
-        through -> through.ifPresentOrElse(this::compareAbove, this::onSourceDone));
+    if (parts.isEmpty()) {
+      then.run();
+    }
   }
 
   private void onSourceDone() {

@@ -26,10 +26,34 @@ record MergePage<T>(List<T> items, Optional<Bytes> through) {
 
   static final int MOST_BYTES = 256 << 10;
 
+  /** A page may have so many times the entries, and half as many times the bytes. */
+  static final int LARGEST_SCALE = 8;
+
+  private static int mostBytes(int scale) {
+    return MOST_BYTES * Math.min(scale, LARGEST_SCALE / 2);
+  }
+
+  /** Splits a large page into ones of the smallest scale. */
+  static List<List<SeatEntry>> partsOf(List<SeatEntry> entries) {
+    List<List<SeatEntry>> parts = new ArrayList<>();
+    int from = 0;
+    while (from < entries.size()) {
+      int last = Math.min(entries.size(), from + MOST_ENTRIES);
+      int to = from;
+      for (long bytes = 0; to < last && bytes < MOST_BYTES; to++) {
+        bytes += entries.get(to).weight();
+      }
+      parts.add(entries.subList(from, to));
+      from = to;
+    }
+    return parts;
+  }
+
   /** What this disk has above a name. */
-  static MergePage<EntryDigest> ofDigests(Entries entries, int shard, Bytes after) {
+  static MergePage<EntryDigest> ofDigests(Entries entries, int shard, Bytes after, int scale) {
     List<EntryDigest> digests = new ArrayList<>();
-    var through = scan(entries, shard, after, Optional.empty(), it -> digests.add(it.digest()));
+    var through =
+        scan(entries, shard, after, Optional.empty(), scale, it -> digests.add(it.digest()));
     return new MergePage<>(digests, through);
   }
 
@@ -48,7 +72,9 @@ record MergePage<T>(List<T> items, Optional<Bytes> through) {
             known.remove(entry.name());
           }
         };
-    var through = scan(entries, request.shard(), request.after(), request.through(), visitor);
+    var through =
+        scan(
+            entries, request.shard(), request.after(), request.through(), request.scale(), visitor);
     Head swept = entries.floor(request.shard()).complete(Head.NONE);
     for (EntryDigest theirs : known.values()) {
       if (!theirs.version().equals(Version.NONE)
@@ -72,7 +98,7 @@ record MergePage<T>(List<T> items, Optional<Bytes> through) {
             digests.add(entry.digest());
           }
         };
-    var through = scan(entries, shard, after, Optional.empty(), visitor);
+    var through = scan(entries, shard, after, Optional.empty(), 1, visitor);
     return new MergePage<>(digests, through);
   }
 
@@ -81,6 +107,7 @@ record MergePage<T>(List<T> items, Optional<Bytes> through) {
       int shard,
       Bytes after,
       Optional<Bytes> through,
+      int scale,
       Consumer<SeatEntry> visitor) {
     var progress =
         new Object() {
@@ -96,7 +123,8 @@ record MergePage<T>(List<T> items, Optional<Bytes> through) {
           if (through.isPresent() && entry.name().compareTo(through.get()) > 0) {
             return false;
           }
-          progress.isCut = progress.count >= MOST_ENTRIES || progress.bytes >= MOST_BYTES;
+          progress.isCut =
+              progress.count >= MOST_ENTRIES * scale || progress.bytes >= mostBytes(scale);
           if (!progress.isCut) {
             visitor.accept(entry);
             progress.last = entry.name();

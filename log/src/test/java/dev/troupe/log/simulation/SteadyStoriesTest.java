@@ -10,6 +10,7 @@ import dev.troupe.cluster.protocol.HedgeBudget;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.view.View;
 import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.LogService;
@@ -208,6 +209,24 @@ class SteadyStoriesTest extends RecordsStories {
 
     assertThat(LogDisk.of(cluster.machine(2)).entries()).hasSize(logs.size());
     assertThat(comparisons).as("of three seats with two sources each").isLessThan(100);
+  }
+
+  /** D1430. On busy nodes each message waits, and a zone may die at any moment. */
+  @Test
+  void anHeirVotesSoonThoughAllItsMessagesAreLate() {
+    cluster = new SimulatedCluster(simulation, 1, ofSeconds(10), this::declare);
+    start(6);
+    openMany(12_000);
+    List<Machine> seats = seats();
+    seats.getFirst().retire();
+    Machine heir =
+        simulation.machines().stream().filter(it -> !seats.contains(it)).findFirst().orElseThrow();
+    LogProtocol protocol = heir.node().part(LogProtocol.class);
+    link.starve(heir, ofMillis(300));
+
+    simulation.runUntil(ofSeconds(30), () -> protocol.condition().withoutVote() > 0);
+
+    simulation.runUntil(ofSeconds(10), () -> protocol.condition().withoutVote() == 0);
   }
 
   /** D1265. */
