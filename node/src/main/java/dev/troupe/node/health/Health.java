@@ -108,6 +108,11 @@ public final class Health implements Protocol<HealthMessage> {
     return isResting && ailment != Ailment.CORES;
   }
 
+  /** Whether it hands its kept processes over for lack of cores. Thread-safe. */
+  public boolean isYielding() {
+    return isResting && ailment == Ailment.CORES;
+  }
+
   /** The nodes that this one lets rest. They may be too sick to say so themselves. Thread-safe. */
   public Map<String, Ailment> patients() {
     var patients = new TreeMap<String, Ailment>();

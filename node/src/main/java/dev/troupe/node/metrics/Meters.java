@@ -103,6 +103,7 @@ public final class Meters implements MeterBinder {
     node.gauge("ready", it -> it.phase().get() == InspectedNode.Phase.UP ? 1 : 0);
     node.gauge("console.blocked", _ -> Spool.isConsoleBlocked() ? 1 : 0);
     node.gauge("resting", it -> it.health().isResting() ? 1 : 0);
+    node.gauge("yielding", it -> it.health().isYielding() ? 1 : 0);
     for (Ailment ailment : Ailment.values()) {
       node.gauge(
           "sick", it -> it.health().ailment() == ailment ? 1 : 0, "cause", TagValues.of(ailment));

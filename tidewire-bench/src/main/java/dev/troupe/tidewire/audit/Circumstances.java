@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.audit;
 
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -9,6 +10,11 @@ import java.util.Set;
  * @param recorded the nodes of which a ledger exists
  * @param finished the nodes that ran to the end and closed theirs
  * @param aboveCapacity whether the nodes could not keep up with the rate even in calm
+ * @param yieldedAt the second in which a node first handed its rooms over for lack of cores
  */
 public record Circumstances(
-    long skewMicros, Set<Integer> recorded, Set<Integer> finished, boolean aboveCapacity) {}
+    long skewMicros,
+    Set<Integer> recorded,
+    Set<Integer> finished,
+    boolean aboveCapacity,
+    Map<Integer, Double> yieldedAt) {}

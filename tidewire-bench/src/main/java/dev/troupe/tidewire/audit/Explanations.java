@@ -299,7 +299,13 @@ public final class Explanations {
             || faulty.size() > bearable
             || faulty.contains(seat.node())
             || faulty.contains(world.home(entry.room()))
-            || faulty.contains(world.home(entry.user())));
+            || faulty.contains(world.home(entry.user()))
+            || hasYielded(world.home(entry.room()), time));
+  }
+
+  /** Its rooms may then be on any node, also on a faulty one. */
+  private boolean hasYielded(int node, double time) {
+    return circumstances.yieldedAt().getOrDefault(node, Double.MAX_VALUE) <= time + skew;
   }
 
   private boolean isFelt(Fault fault, double time) {

@@ -33,6 +33,7 @@ final class Sampler {
   private Result.StateTotals afterWarmup;
   private long overflowsSoFar;
   private int second;
+  private boolean hasYielded;
   private volatile int lastBusySecond = Integer.MIN_VALUE;
 
   /** A client process has no {@code node}. */
@@ -113,6 +114,10 @@ final class Sampler {
             usage(),
             witness.breaks().totals(),
             stateTotals()));
+    if (!hasYielded && node != null && meters.get("troupe.yielding").gauge().value() > 0) {
+      hasYielded = true;
+      results.accept(new Result.Yielding(second));
+    }
     second++;
   }
 

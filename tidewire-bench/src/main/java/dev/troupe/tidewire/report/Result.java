@@ -121,6 +121,9 @@ public sealed interface Result {
   /** The node has lost its connection to another. */
   record NodeDown(double at, int node) implements Result {}
 
+  /** The node has begun to hand its rooms to the others, for lack of cores. */
+  record Yielding(double at) implements Result {}
+
   /** A drained node has sent its clients away. These parts of its load had failed. */
   record Stopping(List<String> failures) implements Result {}
 

@@ -13,7 +13,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -62,12 +64,21 @@ final class Run {
             hasSeparateClocks() ? skew.toNanos() / 1000 : 0,
             nodes(ofNodes()),
             nodes(ofNodes().filter(NodeResults::hasFinished)),
-            isAboveCapacityInCalm());
+            isAboveCapacityInCalm(),
+            yields());
     World world = new World(workload);
     explanations = new Explanations(world, circumstances);
     List<Path> ledgers = new ArrayList<>(NodeResults.filesUnder(folders, Result.STORED_SUFFIX));
     starts.forEach(start -> ledgers.add(start.ledger()));
     findings = Audit.of(world, circumstances, ledgers);
+  }
+
+  private Map<Integer, Double> yields() {
+    Map<Integer, Double> first = new HashMap<>();
+    for (NodeResults start : starts) {
+      start.all(Result.Yielding.class).forEach(it -> first.merge(start.node(), it.at(), Math::min));
+    }
+    return first;
   }
 
   /** What the ledgers were not whole enough to show. */

@@ -16,6 +16,7 @@ import dev.troupe.topics.Position;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +101,23 @@ class FaultCheckTest {
     story.live();
 
     assertOnlyComplaint(story, "explains the signal NO_CONNECTION");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 5, 13, true", "1, 5, 13, false", "0, 14, 13, false", "0, 5, 8, false"})
+  void aRoomThatItsNodeHasYieldedMayBeOnTheFaultyOne(
+      int node, double yieldedAt, double signalled, boolean isExplained) throws IOException {
+    Story story = served("{'at_s': 10, 'kind': 'pause', 'nodes': [2], 'for_s': 9}");
+    story.yieldedAt = Map.of(node, yieldedAt);
+    story.at(signalled);
+    story.client.suspended(0, Cause.NO_CONNECTION);
+    story.live();
+
+    if (isExplained) {
+      assertThat(story.verdict(folder).complaints()).isEmpty();
+    } else {
+      assertOnlyComplaint(story, "explains the signal NO_CONNECTION");
+    }
   }
 
   @ParameterizedTest

@@ -66,6 +66,7 @@ final class Story {
 
   long skew;
   boolean aboveCapacity;
+  Map<Integer, Double> yieldedAt = Map.of();
 
   /** The nodes whose ledgers the audit has. */
   Set<Integer> recorded = Set.of(0, 1, 2);
@@ -268,7 +269,7 @@ final class Story {
     Path file = Files.createTempFile(folder, "story", "");
     writeLedger(file);
     var circumstances =
-        new Circumstances(skew, recorded, world.workload().survivors(), aboveCapacity);
+        new Circumstances(skew, recorded, world.workload().survivors(), aboveCapacity, yieldedAt);
     return new Verdict(
         Audit.of(world, circumstances, List.of(file), 50, 100), witness.breaks().totals());
   }

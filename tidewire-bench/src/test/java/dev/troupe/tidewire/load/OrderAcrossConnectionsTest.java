@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -85,7 +86,7 @@ class OrderAcrossConnectionsTest {
     }
 
     assertThat(published).containsExactly("first", "third", "second");
-    var circumstances = new Circumstances(0, Set.of(0), Set.of(0), false);
+    var circumstances = new Circumstances(0, Set.of(0), Set.of(0), false, Map.of());
     assertThat(Audit.of(world, circumstances, List.of(file)).violations()).isEmpty();
   }
 
