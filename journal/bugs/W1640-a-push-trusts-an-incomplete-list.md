@@ -8,4 +8,4 @@
 
 **Test.** `JoinInACutTest#theBackendLearnsThatThoseWhoJoinedInTheCutHaveMissedAPost`. Before the fix, the backend learned of none of its 20 users.
 
-**Cost.** A list is not complete while one of its three homes is dead. So with push turned on, a death holds up the push and the archive of three in N rooms until the node is back or removed. A room whose list never stands still for a second waits too. Two cures were not built: an agreed read that is sure with any two nodes missing, and a position of its own for the push, so that the archive need not wait.
+**Cost.** A list is not complete while one of its three homes is dead. So with push turned on, a death holds up the push and the archive of three in N rooms until the node is back or removed. A room whose list never stands still for a second waits too. That wait is gone: the members that the list has are now told at once, and [the export goes on](../conversations.md#push).

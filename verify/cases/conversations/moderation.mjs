@@ -51,6 +51,10 @@ await post("calm");
 await expectOffline("calm", k => k >= 100);
 if (told.get("calm")?.size !== CROWD - 100) faults.push("members who were online were told of");
 
+// Some of these rooms' lists have a home on the node that dies, and are not complete until it is removed.
+const pairs = range(30).map(k => `pair-${k}`);
+await Promise.all(pairs.map(room => must(1, "PUT", `/rooms/${room}/members/absent`)));
+
 isDown = true;
 await post("while the backend is down");
 await sleep(3000);
@@ -59,6 +63,15 @@ await post("just after a kill");
 isDown = false;
 await expectOffline("just after a kill", k => k >= 100 || k % 5 === 4);
 await expectOffline("while the backend is down", k => k >= 100);
+
+const killed = Date.now(), inPairs = [];
+for (const round of range(2))
+  await Promise.all(pairs.map(async room => {
+    const text = `${room} ${round}`, {position} = await must(1, "POST", `/rooms/${room}/posts`, {author: "star", text, key: text});
+    inPairs.push(() => archive.has(`${room} ${position}`) && told.get(text)?.has("absent"));
+  }));
+if (!await until(() => inPairs.every(isThere => isThere()), 15000)) faults.push("a death has held up some rooms' export or push");
+log(`with a node dead, ${inPairs.filter(isThere => isThere()).length} of 60 posts were archived and told after ${Date.now() - killed} ms`);
 
 const stored = [...await history("lobby"), ...await history("arena")].map(it => `${it.room} ${it.position}`);
 if (!await until(() => stored.every(it => archive.has(it)), 60000)) faults.push("the archive lacks posts");

@@ -1,6 +1,7 @@
 package dev.troupe.topics;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Copies the messages of a kind of durable topic elsewhere; see {@link TopicKind#export}. */
 @FunctionalInterface
@@ -23,5 +24,16 @@ public interface Exporter<E> {
    */
   default void exportAgain(List<Event<E>> events) throws Exception {
     export(events);
+  }
+
+  /**
+   * For an exporter that returns before all is safe, so that later messages need not wait. It is
+   * asked after each batch, for each topic in that.
+   *
+   * @return completes once all that it has been given of the topic is safe, and must not fail.
+   *     Until then those messages are kept, and the topic's next owner exports them again
+   */
+  default CompletableFuture<?> whenSafe(String topic) {
+    return CompletableFuture.completedFuture(topic);
   }
 }

@@ -1,16 +1,18 @@
 package dev.troupe.tidewire.chat;
 
+import dev.troupe.node.Node;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Exporter;
 import dev.troupe.topics.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Passes durable posts to each of the hooks that want them, one after another. */
 record HookedExporter(List<Exporter<Post>> parts) implements Exporter<Post> {
   /** None if the hooks want no posts, since an export costs each room a second write. */
-  static Optional<Exporter<Post>> of(Chat chat) {
+  static Optional<Exporter<Post>> of(Node node, Chat chat) {
     Hooks hooks = chat.hooks();
     var parts = new ArrayList<Exporter<Post>>();
     hooks.exporter().ifPresent(parts::add);
@@ -18,7 +20,7 @@ record HookedExporter(List<Exporter<Post>> parts) implements Exporter<Post> {
         && Verdicts.overrides(hooks, "onPublished", String.class, Position.class, Post.class)) {
       parts.add(events -> events.forEach(event -> tell(hooks, event)));
     }
-    hooks.notifier().ifPresent(notifier -> parts.add(new Absences(chat, notifier)));
+    hooks.notifier().ifPresent(notifier -> parts.add(new Absences(node, chat, notifier)));
     return parts.isEmpty() ? Optional.empty() : Optional.of(new HookedExporter(List.copyOf(parts)));
   }
 
@@ -37,6 +39,12 @@ record HookedExporter(List<Exporter<Post>> parts) implements Exporter<Post> {
         part.exportAgain(events);
       }
     }
+  }
+
+  @Override
+  public CompletableFuture<?> whenSafe(String room) {
+    return CompletableFuture.allOf(
+        parts.stream().map(part -> part.whenSafe(room)).toArray(CompletableFuture[]::new));
   }
 
   private static void tell(Hooks hooks, Event<Post> event) {

@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * in batches across those topics. See {@link ExportQueue} for those that fail. Thread-safe.
  *
  * <p>Invariant: a topic's stored mark rises only to an offset through which an exporter has
- * returned. So whoever owns the topic next goes on from there, and may repeat but never skips.
+ * returned, and has all safe. So whoever owns the topic next goes on from there, and may repeat but
+ * never skips.
  */
 final class Exports {
   private static final Logger LOG = LoggerFactory.getLogger(Exports.class);
@@ -316,7 +317,9 @@ final class Exports {
         lock.run(queue::onSuccess);
         for (Share share : handed) {
           long through = share.slice().after() + share.slice().messages().size();
-          share.topic().onExported(through);
+          OwnedTopic topic = share.topic();
+          topic.onExported(through);
+          var _ = exporter.whenSafe(topic.id()).thenRun(() -> topic.onSafe(through));
           onProgress(share.topic(), share.after(through));
         }
       } else if (handed.size() > 1) {

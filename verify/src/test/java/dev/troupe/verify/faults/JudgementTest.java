@@ -228,6 +228,28 @@ class JudgementTest {
     assertThat(violated()).isEqualTo(holds ? List.of() : List.of("Unread"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "history, new;b, true",
+    "history, new, true",
+    "history, a;b, false",
+    "notices, b, false",
+    "notices, a lost gap, false",
+    "conversation, 2 b, true",
+    "conversation, 1 new, true",
+    "conversation, 3 b, false"
+  })
+  void aReaderSeesEachConfirmedEditAndAtMostOneMore(String source, String texts, boolean holds) {
+    record(10_000, A, new Fact.Correcting("hall", 1, "post", "a,b"));
+    record(10_010, A, new Fact.Corrected("hall", 1, "accepted"));
+    record(11_000, A, new Fact.Correcting("hall", 2, "edit", "new,b"));
+    record(11_010, A, new Fact.Corrected("hall", 2, "accepted"));
+    record(19_500, A, new Fact.Correcting("hall", 3, "delete", "new"));
+    record(20_000, A, new Fact.Proofread("hall", source, 19_000_000, texts.replace(';', ',')));
+
+    assertThat(violated()).isEqualTo(holds ? List.of() : List.of("Edits"));
+  }
+
   @Test
   void nothingExcusesAGapInARoom() {
     record(10_000, A, new Fact.NotLive(1, "hall", "gap new_epoch"));
