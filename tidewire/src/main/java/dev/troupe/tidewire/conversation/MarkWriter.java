@@ -6,13 +6,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.troupe.log.RecordFencedException;
 import dev.troupe.log.RecordPromise;
 import dev.troupe.log.RecordStore;
+import dev.troupe.log.SavedStateException;
 import dev.troupe.node.Node;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -53,11 +56,20 @@ final class MarkWriter {
 
   private record Unused(String user, long writes) implements Message {}
 
+  /** The marks of one call of {@link #addLogged}. The writer's lock guards it. */
+  private static final class Round {
+    final CompletableFuture<Void> written = new CompletableFuture<>();
+
+    /** The batches for which this is the earliest round. */
+    int open;
+  }
+
   /** The marks that share one write. */
   private static final class Batch {
     final Map<String, Position> marks = HashMap.newHashMap(2);
     final CompletableFuture<Void> written = new CompletableFuture<>();
     @Nullable Pid<?> origin;
+    @Nullable Round round;
     int failures;
 
     /** Its marks share one timer too. */
@@ -104,6 +116,9 @@ final class MarkWriter {
   /** An account is here at most once. */
   private final Queue<Account> line = new ArrayDeque<>();
 
+  /** Those that are not written yet, the oldest first. */
+  private final Queue<Round> rounds = new ArrayDeque<>();
+
   /** The process will look at the line without being told. */
   private boolean isLookDue;
 
@@ -121,30 +136,81 @@ final class MarkWriter {
     process = node.spawn(this::onMessage);
   }
 
+  /** Whether a new mark would wait for over a second. */
+  boolean isBehind() {
+    synchronized (lock) {
+      return line.size() > writesATick * BETWEEN_WRITES.dividedBy(TICK);
+    }
+  }
+
   CompletableFuture<Void> add(
       String user, String room, Position position, @Nullable Pid<?> origin) {
     CompletableFuture<Void> answer;
-    boolean wakes = false;
+    boolean wakes;
     synchronized (lock) {
-      Account account = accounts.computeIfAbsent(user, Account::new);
-      Batch batch = account.waiting;
-      if (batch == null) {
-        batch = account.waiting = new Batch();
-        batch.origin = origin;
-      } else if (origin == null || !origin.equals(batch.origin)) {
-        batch.origin = null;
-      }
-      batch.marks.merge(room, position, Marks::later);
-      answer = batch.answer();
-      if (!account.isBusy) {
-        account.isBusy = true;
-        wakes = enqueue(account);
-      }
+      boolean wasLookDue = isLookDue;
+      answer = take(user, room, position, origin).answer();
+      wakes = isLookDue && !wasLookDue;
     }
     if (wakes) {
       process.send(new Tick());
     }
     return answer;
+  }
+
+  /** The result completes once these and all earlier logged marks are written, however late. */
+  CompletableFuture<Void> addLogged(List<MarkLog.Mark> marks) {
+    var round = new Round();
+    synchronized (lock) {
+      round.open++;
+      rounds.add(round);
+    }
+    for (MarkLog.Mark mark : marks) {
+      boolean wakes;
+      synchronized (lock) {
+        boolean wasLookDue = isLookDue;
+        Batch batch = take(mark.user(), mark.room(), mark.position(), null);
+        if (batch.round == null) {
+          batch.round = round;
+          round.open++;
+        }
+        wakes = isLookDue && !wasLookDue;
+      }
+      if (wakes) {
+        process.send(new Tick());
+      }
+    }
+    leave(round);
+    return round.written;
+  }
+
+  private void leave(Round round) {
+    var ended = new ArrayList<Round>(0);
+    synchronized (lock) {
+      round.open--;
+      while (rounds.peek() instanceof Round oldest && oldest.open == 0) {
+        ended.add(rounds.remove());
+      }
+    }
+    ended.forEach(it -> it.written.complete(null));
+  }
+
+  /** Under the lock. */
+  private Batch take(String user, String room, Position position, @Nullable Pid<?> origin) {
+    Account account = accounts.computeIfAbsent(user, Account::new);
+    Batch batch = account.waiting;
+    if (batch == null) {
+      batch = account.waiting = new Batch();
+      batch.origin = origin;
+    } else if (origin == null || !origin.equals(batch.origin)) {
+      batch.origin = null;
+    }
+    batch.marks.merge(room, position, Marks::later);
+    if (!account.isBusy) {
+      account.isBusy = true;
+      var _ = enqueue(account);
+    }
+    return batch;
   }
 
   Map<String, Position> unwrittenOf(String user) {
@@ -262,7 +328,11 @@ final class MarkWriter {
   private void onFailed(Context<Message> self, Account account, Batch batch, Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     account.promise = null;
-    boolean givesUp = ++batch.failures >= MOST_FAILURES;
+    batch.failures = Math.min(batch.failures + 1, MOST_FAILURES);
+    // A logged mark is confirmed, so only a record that can never take it is given up.
+    boolean givesUp =
+        batch.failures == MOST_FAILURES
+            && (batch.round == null || cause instanceof SavedStateException);
     Duration pause =
         cause instanceof RecordFencedException
             ? Duration.ofMillis(ThreadLocalRandom.current().nextLong(1, 10L * batch.failures))
@@ -277,8 +347,12 @@ final class MarkWriter {
     open--;
     account.writes++;
     if (isBatchOver) {
+      Round round = requireNonNull(account.writing).round;
       synchronized (lock) {
         account.writing = null;
+      }
+      if (round != null) {
+        leave(round);
       }
     }
     self.sendAfter(rest, new Rested(account.user));

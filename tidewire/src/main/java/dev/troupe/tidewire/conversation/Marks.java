@@ -20,6 +20,9 @@ record Marks(Map<String, Position> byRoom) {
   }
 
   Marks with(Map<String, Position> more) {
+    if (more.isEmpty()) {
+      return this;
+    }
     var all = new HashMap<>(byRoom);
     more.forEach((room, position) -> all.merge(room, position, Marks::later));
     return new Marks(Map.copyOf(all));

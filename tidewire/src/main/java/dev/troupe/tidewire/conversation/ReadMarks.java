@@ -7,11 +7,13 @@ import dev.troupe.log.RecordStore;
 import dev.troupe.node.Node;
 import dev.troupe.process.Pid;
 import dev.troupe.topics.Position;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,9 @@ public final class ReadMarks {
     void onMarked(String user, Map<String, Position> marks, @Nullable Pid<?> origin);
   }
 
+  /** The messages that cross nodes, for the node to register. */
+  public static final List<Class<?>> MESSAGES = List.of(MarkLog.Request.class);
+
   /** A read that meets a write waits for it, since to settle the record would undo its promise. */
   private static final int READS_BEFORE_SETTLING = 4;
 
@@ -38,12 +43,20 @@ public final class ReadMarks {
 
   private final RecordStore<Marks> records;
   private final MarkWriter writer;
+  private final @Nullable MarkLog log;
 
-  /** {@code roomsOf} must have every join that was done before it is called. */
+  /**
+   * {@code roomsOf} must have every join that was done before it is called. Only if it {@code
+   * mayLog} does it declare a durable kind of topic, for more marks than records can take.
+   */
   public ReadMarks(
-      Node node, Function<String, CompletableFuture<Set<String>>> roomsOf, Listener listener) {
+      Node node,
+      Function<String, CompletableFuture<Set<String>>> roomsOf,
+      Listener listener,
+      boolean mayLog) {
     records = node.recordStore("marks", Marks.class, Marks.NONE);
     writer = new MarkWriter(node, records, roomsOf, listener);
+    log = mayLog ? new MarkLog(node, writer) : null;
   }
 
   /**
@@ -53,21 +66,42 @@ public final class ReadMarks {
    */
   public CompletableFuture<Void> mark(
       String user, String room, Position position, @Nullable Pid<?> origin) {
-    return writer.add(user, room, position, origin);
+    return log != null && writer.isBehind()
+        ? log.add(user, room, position)
+        : writer.add(user, room, position, origin);
   }
 
   /**
-   * By room. It has each mark that was done before this call, and each that this node has taken.
+   * By room. It has each mark that was done before this call, and most that this node has taken.
    */
   public CompletableFuture<Map<String, Position>> of(String user) {
     Map<String, Position> unwritten = writer.unwrittenOf(user);
-    return read(user, READS_BEFORE_SETTLING)
-        .thenApply(marks -> (unwritten.isEmpty() ? marks : marks.with(unwritten)).byRoom());
+    return loggedOf(user)
+        .thenCompose(
+            logged ->
+                read(user, READS_BEFORE_SETTLING)
+                    .thenApply(marks -> marks.with(logged.byRoom()).with(unwritten).byRoom()));
   }
 
-  /** Drops the marks that are on disk. */
+  private CompletableFuture<Marks> loggedOf(String user) {
+    if (!(log instanceof MarkLog kept)) {
+      return completedFuture(Marks.NONE);
+    }
+    return kept.isReadable()
+        ? kept.unwrittenOf(user)
+        : records.read(user).thenCompose(_ -> kept.unwrittenOf(user)); // That waits for the logs.
+  }
+
+  /** Drops a user's marks. It fails while some are still on their way to its record. */
   public CompletableFuture<?> forget(String user) {
-    return records.promise(user).thenCompose(promise -> promise.commit(Marks.NONE));
+    return loggedOf(user)
+        .thenCompose(
+            logged ->
+                logged.byRoom().isEmpty()
+                    ? records.promise(user)
+                    : CompletableFuture.failedFuture(
+                        new TimeoutException("Marks are being written")))
+        .thenCompose(promise -> promise.commit(Marks.NONE));
   }
 
   private CompletableFuture<Marks> read(String user, int readsLeft) {

@@ -25,7 +25,8 @@ class ReadMarksTest {
       new ReadMarks(
           node,
           _ -> completedFuture(Set.of("room 0", "room 7")),
-          (_, written, _) -> told.add(written));
+          (_, written, _) -> told.add(written),
+          true);
 
   @Test
   void aBurstSharesItsWritesAndShowsAtOnce() {
