@@ -85,6 +85,29 @@ class WebhooksTest {
   }
 
   @Test
+  void theBackendDecidesWhoChangesAPostAndIsToldOfIt() {
+    Talker author = servers.signIn(1, "author", "desk");
+    Talker editor = servers.signIn(2, "editor", "desk");
+    String about = "'room':'desk','number':" + author.say("desk", "draft");
+    backend.answers =
+        it ->
+            it.path("user").asString("").equals("author") && it.has("post")
+                ? new Answer(200, "{'allow':false}")
+                : YES;
+
+    assertThat(author.request("'type':'delete'," + about).path("reason").asString())
+        .isEqualTo("forbidden");
+    assertThat(Talker.type(editor.request("'type':'edit','text':'final'," + about)))
+        .isEqualTo("accepted");
+
+    assertThat(backend.taken("edit").getLast().at("/post/text").asString()).isEqualTo("draft");
+    assertThat(backend.taken("post").getLast().path("user").asString()).isEqualTo("author");
+    await()
+        .atMost(Talker.PATIENCE)
+        .until(() -> backend.taken("export").toString().contains("\"type\":\"edited\""));
+  }
+
+  @Test
   void nothingButAPlainYesLetsAPostThrough() {
     Talker bob = servers.signIn(2, "bob", "strict");
 
