@@ -37,8 +37,11 @@ public final class Amender {
 
   /** Whether there is something that it can do now. */
   static boolean hasWork(LogSlot slot, Upkeep upkeep) {
-    return slot.cleared < upkeep.cut()
-        || (slot.amended < upkeep.amended() && slot.whole >= upkeep.amended());
+    return slot.cleared < upkeep.cut() || mayApply(slot, upkeep);
+  }
+
+  private static boolean mayApply(LogSlot slot, Upkeep upkeep) {
+    return slot.amended < upkeep.amended() && slot.whole >= upkeep.amended();
   }
 
   /** The blocks above this offset may no longer be those that it has worked on. */
@@ -61,13 +64,13 @@ public final class Amender {
     }
     long enough = entries.bytesTouched() + Blocks.EFFORT_BYTES;
     while (hasWork(slot, upkeep) && entries.bytesTouched() < enough) {
-      if (slot.cleared < upkeep.cut()) {
-        clearSome(slot, upkeep.cut());
+      if (mayApply(slot, upkeep)) {
+        applySome(slot, upkeep); // Readers wait for that, and for no cut.
       } else {
-        applySome(slot, upkeep);
+        clearSome(slot, upkeep.cut());
       }
     }
-    if (slot.amended >= upkeep.amended()) {
+    if (slot.amended >= upkeep.amended() && slot.cleared >= upkeep.cut()) {
       blocks.deleteNeedlessStrays(slot);
       untold.add(new Amended(slot.shard, slot.name));
     }
