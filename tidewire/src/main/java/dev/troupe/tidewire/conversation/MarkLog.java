@@ -152,6 +152,11 @@ final class MarkLog implements Exporter<MarkLog.Logged> {
   }
 
   @Override
+  public void exportAgain(List<Event<Logged>> events) {
+    // The writer has had them all.
+  }
+
+  @Override
   public CompletableFuture<?> whenSafe(String share) {
     return allWritten;
   }
