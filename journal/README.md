@@ -111,6 +111,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [One record for each user](one-record-for-each-user.md): what replaced the searches for missed stays, its clerks, and the third copy.
 - [Conversations](conversations.md): times, lists that wake no room, read marks, slow checks and push.
 - [Revisions go only to the nodes that hold a user](leases-for-holders.md): the cure of the storm of leases, the pace of joins, and what a join still costs.
+- [Presence on a beat, and the rounds of a join](presence-on-a-beat.md): what shared state costs on thirty machines, and why the set-up waited.
 - [Records without an entity](records-without-an-entity.md): when a read of a majority is sure, and how earlier memberships are converted.
 - [A cursor for returning clients](a-cursor-for-returning-clients.md): what a client brings, and how sessions share one copy of the record.
 - [Notes of records](notes-of-records.md): a run knows what its earlier runs wrote beyond a cut.

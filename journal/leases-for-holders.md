@@ -62,6 +62,6 @@ The last row is worse, and was not repeated. The compilers take 37% of both runs
 ## What stands in the way
 
 - No part of the chat takes over 6% of a crowd's profile. A join is two rounds on five seats, a save, a write on three homes and 16 messages of a revocation, so the next gain is to drop or merge rounds.
-- The 64 clerks are placed by two random choices, which put 0 to 8 on each of thirty machines.
+- The 64 clerks were placed by two random choices, which put 0 to 8 on each of thirty machines. They are now [dealt out](presence-on-a-beat.md).
 - A join that undoes another session's leave still takes two passes.
-- Single changes have gone unconfirmed after 3 s in calm, once seven at one moment. It is not traced. 1,600 simulated joins that met their clerk's idle stop were all prompt. Sessions and clerks now log what a late change waits for.
+- Single changes have gone unconfirmed after 3 s in calm, once seven at one moment. That was [W1672](bugs/W1672-a-join-goes-unanswered-in-calm.md). 1,600 simulated joins that met their clerk's idle stop were all prompt. Sessions and clerks now log what a late change waits for.

@@ -32,12 +32,16 @@ public final class PresenceSweeper {
 
   private void sweepFrom(int first) {
     View view = peers.view();
-    int end = Math.min(first + SHARDS_PER_JOB, view.groups().size());
-    if (first >= end) {
+    int[] shards =
+        IntStream.range(first, view.groups().size())
+            .filter(peers::isHome)
+            .limit(SHARDS_PER_JOB)
+            .toArray();
+    if (shards.length == 0) {
       nextSweep.set();
       return;
     }
-    int[] shards = IntStream.range(first, end).filter(peers::isHome).toArray();
+    int end = shards[shards.length - 1] + 1;
     queue
         .clients()
         .change(
