@@ -154,7 +154,7 @@ public final class Commands implements AutoCloseable {
       case "saved-clear" -> stored.replace(request, Bytes.EMPTY);
       case "reload-here" -> stored.reloadHere(request);
       case "export" -> stored.export(request);
-      case "remains" -> survey().remains();
+      case "loose-ends" -> survey().looseEnds();
       case "moved" -> tellAll(AdminRequest.of("moved-here"));
       case "moved-here" -> confirmMoved();
       case "recovered" -> tellAll(AdminRequest.of("recovered-here"));

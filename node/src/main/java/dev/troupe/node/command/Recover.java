@@ -1,7 +1,7 @@
 package dev.troupe.node.command;
 
 import dev.troupe.node.admin.Json;
-import dev.troupe.node.inspect.Remains;
+import dev.troupe.node.inspect.LooseEnds;
 import dev.troupe.node.inspect.Risk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,7 +58,7 @@ final class Recover extends AdminCommand {
 
   @Override
   public Integer call() {
-    Remains first = remains();
+    LooseEnds first = looseEnds();
     for (String name : gone) {
       if (first.running().contains(name)) {
         throw new IllegalArgumentException(
@@ -79,7 +79,7 @@ final class Recover extends AdminCommand {
         remark("The cluster has not settled. See 'status', and run this again if it says so.");
         return ShowStatus.HAS_PROBLEMS;
       }
-      Remains now = remains();
+      LooseEnds now = looseEnds();
       now.unconfirmed().stream()
           .filter(it -> !confirmed.contains(it))
           .toList()
@@ -97,16 +97,16 @@ final class Recover extends AdminCommand {
     return 0;
   }
 
-  private void askForConsent(Remains remains) {
-    List<String> lost = Stream.concat(gone.stream(), remains.disks().stream()).toList();
-    if (remains.restoring()) {
+  private void askForConsent(LooseEnds ends) {
+    List<String> lost = Stream.concat(gone.stream(), ends.disks().stream()).toList();
+    if (ends.restoring()) {
       remark("This gives up what was written after the backup.");
     } else if (!lost.isEmpty()) {
       remark("This gives up %s, and cannot be undone.", String.join(" ", lost));
       var risk = target.ask("risk", Map.of("nodes", String.join(",", lost)));
       Json.MAPPER.treeToValue(risk, Risk.class).warnings().forEach(it -> remark("%s", it));
     }
-    List<String> awaited = remains.absent().stream().filter(it -> !gone.contains(it)).toList();
+    List<String> awaited = ends.absent().stream().filter(it -> !gone.contains(it)).toList();
     if (!awaited.isEmpty()) {
       remark(
           "You have not named %s, so the cluster may go on waiting for them.",
@@ -119,7 +119,7 @@ final class Recover extends AdminCommand {
   }
 
   /** A disk that is listed later is that of a start which a running node has replaced. */
-  private boolean giveUp(Remains now, Remains first) {
+  private boolean giveUp(LooseEnds now, LooseEnds first) {
     Stream<String> disks =
         now.disks().stream()
             .filter(
@@ -134,7 +134,7 @@ final class Recover extends AdminCommand {
     return !list.isEmpty();
   }
 
-  private boolean accept(Remains now) {
+  private boolean accept(LooseEnds now) {
     if (now.losses().isEmpty()) {
       return false;
     }
@@ -147,14 +147,14 @@ final class Recover extends AdminCommand {
     try {
       target.order("accept-loss", Map.of());
     } catch (IllegalArgumentException refusal) {
-      if (!remains().losses().isEmpty()) { // Otherwise the last order has just taken effect.
+      if (!looseEnds().losses().isEmpty()) { // Otherwise the last order has just taken effect.
         throw refusal;
       }
     }
     return true;
   }
 
-  private Remains remains() {
-    return Json.MAPPER.treeToValue(target.ask("remains", Map.of()), Remains.class);
+  private LooseEnds looseEnds() {
+    return Json.MAPPER.treeToValue(target.ask("loose-ends", Map.of()), LooseEnds.class);
   }
 }

@@ -71,11 +71,11 @@ final class ShowTop extends AdminCommand {
 
   private void print(Top.Restarts top) {
     say("%s has had %d restarts.", scope(), top.restarts());
-    var table = new TextTable("RESTARTS", "SUPERVISOR", "CHILD", "NODE", "LAST REASON");
+    var table = new TextTable("NODE", "RESTARTS", "SUPERVISOR", "CHILD", "LAST REASON");
     top.rows()
         .forEach(
             it ->
-                table.add(it.restarts(), it.supervisor(), it.child(), it.node(), it.lastReason()));
+                table.add(it.node(), it.restarts(), it.supervisor(), it.child(), it.lastReason()));
     say(table);
     sayWhoIsSilent(top.silent());
   }

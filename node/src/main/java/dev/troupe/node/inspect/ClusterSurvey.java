@@ -50,8 +50,8 @@ public final class ClusterSurvey {
   }
 
   /** What is left for an operator to settle. */
-  public Remains remains() {
-    return losses.remains();
+  public LooseEnds looseEnds() {
+    return losses.looseEnds();
   }
 
   /** Whom to ask, by name: the members, and whoever is in reach without being one yet. */

@@ -32,7 +32,7 @@ final class LossSurvey {
     absent = silent.stream().map(Member::name).filter(it -> !answered.contains(it)).toList();
   }
 
-  Remains remains() {
+  LooseEnds looseEnds() {
     boolean isSettling =
         membership.leader().isEmpty()
             || answers.values().stream()
@@ -40,7 +40,7 @@ final class LossSurvey {
                     it ->
                         it.phase() == InspectedNode.Phase.STARTING
                             || it.catchingUp() + it.savedMerging() > 0);
-    return new Remains(
+    return new LooseEnds(
         List.copyOf(answers.keySet()),
         absent,
         List.copyOf(running),

@@ -14,7 +14,7 @@ import java.util.List;
  * @param restoring whether every member has just been restored from a backup
  * @param settling whether nodes are still joining or catching up, so that more may come to light
  */
-public record Remains(
+public record LooseEnds(
     List<String> answering,
     List<String> absent,
     List<String> running,
