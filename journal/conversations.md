@@ -48,7 +48,7 @@ The second run found 200 topics awake after a restart. Those were the signals of
 | --- | --- |
 | A register of shared state | A late device would set a mark back, since no type keeps a maximum |
 | In the room's head | Every commit would carry them |
-| A log for each share of the users, folded into records now and then | It would make a mark cheap at any rate, but needs its own recovery and retention. It is the next step |
+| A log for each share of the users, folded into records now and then | It would make a mark cheap at any rate, but needs its own recovery and retention. It now takes [the overflow](#when-records-cannot-keep-up) |
 | **A record for each user, which any node writes** | A write rewrites the record, and two nodes of one user fence each other |
 
 Other devices are found by the user's presence, and members hear through the room's signals. So a mark needs no name or subscription of its own, and its notice can be lost. A notice has `through` and no `position`: the JavaScript client takes any notice's position for its own, and so may others.
@@ -63,7 +63,20 @@ Other devices are found by the user's presence, and members hear through the roo
 
 The log's store changed between the first two rows, so not all of that gain is the tick's. What is left is flat: sockets, wake-ups and the compiler. For scale, a post with its eight deliveries took 1,200 µs in the last row. On four cores, shared with the clients, that load delayed deliveries by up to 2.5 s. The clients' one thread was 80% busy on eight cores, so it is the likely cause, but that run had no bystander.
 
-**What stands in the way.** A node writes at most 500 records a core and second. At the target's 500,000 users a node, all marking, a mark would wait for minutes and be answered as unconfirmed. Posts would not notice.
+### When records cannot keep up
+
+A node writes at most 500 records a core and second, so with more users than that marking, most marks were answered as unconfirmed. A node that is a second behind now sends its marks to 64 durable topics, many in one message. Their export hands them to the same writer, and `Exporter.whenSafe` keeps each message until its marks are in their records. A list asks a topic's owner only while that topic keeps something. A log for every mark would cost a quiet node two more commits for each.
+
+[Five nodes in one JVM](../experiments/marks-in-a-crowd) on eight cores, with a budget of 5,000 writes a second in all, took 30,000 marks a second from 100,000 users. Each row has the last three of four phases of 20 s, in one run.
+
+| Build | Confirmed within their phase | `done`, p50 and p99 | CPU for a confirmed mark | A user's marks are read in |
+| --- | --- | --- | --- | --- |
+| Records alone | 12, 21 and 30% | 3.2 to 3.9 s; 8.7 to 9.6 s | 1,123, 410 and 255 µs | Under 1 ms |
+| With the log | All | 0.3 s; 0.5 to 0.6 s | 135, 101 and 81 µs | 26 to 32 ms |
+
+In the first phase, on cold code, 9% failed with the log and 58% without. No read lacked a confirmed mark.
+
+**What stands in the way.** Of the CPU, the log's own code takes 3%. The rest is flat, and includes the records' writes, their notices and the compiler. Notices still go out with those writes, so at the target's size, with all marking, they would by calculation be four minutes late. A receipt costs about as much as a post, since it passes through the room's signals.
 
 ## Slow checks
 
@@ -82,7 +95,7 @@ Four tests had held a room up by blocking in `mayPost`, and now do so in `checkP
 
 Who was offline is worked out in the export, which already has every post at least once. Presence alone would miss the users of a node that has just died, so each session's node must vouch for it. In a room of 3,000 the backend had all 2,900 offline members after 0.7 s. It costs a read for each member and batch, which was not measured under load.
 
-The first version went by a list of members that might be incomplete, which a separate review found as [W1640](bugs/W1640-a-push-trusts-an-incomplete-list.md). A room now waits for a complete list, so a death can delay its push and its export by a minute. Telling the known members first, and the rest later, would shorten that.
+The first version went by a list of members that might be incomplete, which a separate review found as [W1640](bugs/W1640-a-push-trusts-an-incomplete-list.md). A room then waited for a complete list, so a death delayed its push and its export by up to a minute. Now the members on the list are told at once, and the rest when it is complete. Until then the posts are not safe, so the next owner would export them again. In `moderation`, with a node dead, 32 of 60 posts had arrived after 15 s before this change, and all after 0.7 s with it.
 
 ## The Java client
 
@@ -90,7 +103,5 @@ One set of cases could have been a file of scripts with two interpreters. Instea
 
 ## Left for later
 
-- Edits, deletions and erasure. The plan is that an edit is a new record, and that the store overwrites an earlier payload in place. An entry's flags have six free bits, and `TopicEntry.of` passes an empty payload on. Summaries would then have to skip such records when they count.
-- Retention for each room.
 - A user's own posts count as unread until it marks them.
 - A join has no time, so a new room without posts is last in the list.

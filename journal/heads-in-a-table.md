@@ -85,7 +85,7 @@ With this store, on cores that were full, the heirs' urgent merges had ended abo
 
 ## Replacing and erasing a record
 
-This is a design, and is not built. It needs no new field on disk today. Times and references lie in a record's payload, which the store does not read.
+This first design was not built; [another](edits-and-erasure.md) was. It needs no new field on disk today. Times and references lie in a record's payload, which the store does not read.
 
 An edit or a deletion is a new record in the log's order. The store needs only two more things: to blank the payloads at some offsets, and to cut a log through an offset.
 
