@@ -11,8 +11,11 @@ import java.util.Arrays;
  * seat of the quickest quorum, so a slow seat that a commit can do without does not count.
  */
 final class SeatBacklog {
-  /** A shorter wait counts as none, and the figures are at most so old. */
+  /** A shorter wait counts as none. */
   private static final long GRAIN_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** The figures are at most so old. To work them out takes as long as about fifty commits. */
+  private static final long PERIOD_NANOS = Duration.ofMillis(80).toNanos();
 
   private static final long[] NONE = {};
 
@@ -44,7 +47,7 @@ final class SeatBacklog {
   }
 
   void measure(long now) {
-    if (now - measuredAt >= GRAIN_NANOS) {
+    if (now - measuredAt >= PERIOD_NANOS) {
       measuredAt = now;
       long[] all = links.longestWaitNanos(now) < GRAIN_NANOS ? NONE : new long[seats.shards()];
       Arrays.setAll(all, shard -> waitAtAQuorum(seats.roster(shard), now));
