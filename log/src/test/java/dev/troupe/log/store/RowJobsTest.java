@@ -1,12 +1,15 @@
 package dev.troupe.log.store;
 
 import static dev.troupe.log.store.Histories.entry;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
+import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.LogQuestion.Fetch;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.disk.MemoryStorage;
@@ -91,6 +94,57 @@ class RowJobsTest {
     host.runAll();
 
     assertThat(results).contains("noted", entry(NAME, 1));
+  }
+
+  @Test
+  void whileItsPayloadsAreSyncedAStripeReadsButAnswersNothingThatRestsOnThem() {
+    Runnable slowSync = fileFetchedBlocks();
+    read(0, JobPriority.READ);
+    read(RowJobs.STRIPES, JobPriority.READ);
+    host.runAll();
+    assertThat(results).as("the other shard's").hasSize(1).doesNotContain("filed", entry(NAME, 9));
+
+    slowSync.run();
+    host.runAll();
+
+    assertThat(results).contains("filed", entry(NAME, 9));
+    disk.dropUnsynced();
+    assertThat(Histories.read(new OpenStore(disk, 1, 1 << 20, 0).stripe(0), 0, NAME)).hasSize(9);
+  }
+
+  @Test
+  void whatRestsOnPayloadsFailsWithTheirSync() {
+    Runnable sync = fileFetchedBlocks();
+    disk.become(MemoryStorage.Condition.NOT_SYNCING);
+
+    sync.run();
+    host.runAll();
+
+    assertThat(results).containsExactly("failed");
+  }
+
+  /** Returns the sync of their payloads. */
+  private Runnable fileFetchedBlocks() {
+    commit(9);
+    host.runAll();
+    results.clear();
+    Chain chain = requireNonNull(entry(NAME, 9).head().chain());
+    var gap = new Fetch(NAME, chain.epoch(), chain.newest().start(), 1, 8, 1 << 20, false);
+    store
+        .rows()
+        .submit(
+            0,
+            JobPriority.MERGE,
+            entries -> {
+              entries.blocks().onFetched(0, gap, Histories.blocksThrough(NAME, 8).subList(1, 8), 0);
+              return "filed";
+            },
+            results::add,
+            this::onFailed);
+    host.runSteps();
+    host.work.remove().run();
+    host.runSteps();
+    return host.work.remove();
   }
 
   @Test
