@@ -108,6 +108,19 @@ public final class Blocks {
     }
   }
 
+  /**
+   * Does for the blocks what {@link #onChange} would, if the next one is of the same epoch. It
+   * returns false, and does nothing, unless that vouches for the old one. The slot's entry stays
+   * behind, and the slot must be written if the draft has changed.
+   */
+  boolean tryAdvance(LogSlot slot, Block old, Block next) {
+    boolean vouches = next.start().vouchesFor(old);
+    if (vouches && old.count() > 0 && old.last() > slot.top) {
+      var _ = file(slot, old);
+    }
+    return vouches;
+  }
+
   /** Returns whether it has changed a row. */
   private boolean onReplaced(LogSlot slot, Block old, Chain chain) {
     Block newest = chain.newest();
@@ -235,7 +248,8 @@ public final class Blocks {
       return new Listed(entry.name(), false, 0, false, false);
     }
     Block newest = chain.newest();
-    boolean mayHaveDeleted = stored.whole > 0 || (newest.count() > 0 && !newest.hasRecords());
+    boolean mayHaveDeleted =
+        (stored.whole > 0 && !stored.hasFirst) || (newest.count() > 0 && !newest.hasRecords());
     return new Listed(entry.name(), true, newest.after(), mayLack || lacks(stored), mayHaveDeleted);
   }
 
@@ -446,6 +460,7 @@ public final class Blocks {
         return false;
       }
       slot.floor = Math.max(slot.floor, block.last());
+      slot.hasFirst = false;
     }
     return true;
   }
@@ -509,6 +524,7 @@ public final class Blocks {
     remains.onRecordsLeft(Discarding.DROPPED);
     deleteStrays(slot, stray -> stray.last() > offset);
     Amender.doubtAbove(slot, offset);
+    slot.hasFirst = false;
     slot.floor = Math.min(slot.floor, offset);
     slot.whole = Math.min(slot.whole, offset);
     slot.top = Math.min(slot.top, offset);

@@ -1,9 +1,11 @@
 package dev.troupe.log.store;
 
+import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's part of the {@link Journal}, in memory until it is sealed. Each change has a
@@ -160,11 +162,20 @@ final class Changes {
     }
 
     SeatEntry entryAt(long place, Bytes name) {
-      return EntryLayout.read(name, chunkOf(place).duplicate().position((int) place + ENTRY));
+      return EntryLayout.read(name, inputAt(place));
     }
 
     EntryOutline outlineAt(long place) {
-      return EntryLayout.readOutline(chunkOf(place).duplicate().position((int) place + ENTRY));
+      return EntryLayout.readOutline(inputAt(place));
+    }
+
+    /** See {@link EntryLayout#readBlockOf}. */
+    @Nullable Block blockAt(long place, long epoch) {
+      return EntryLayout.readBlockOf(epoch, inputAt(place));
+    }
+
+    private PackedInput inputAt(long place) {
+      return new PackedInput(chunkOf(place).array(), (int) place + ENTRY);
     }
 
     private ByteBuffer chunkOf(long place) {

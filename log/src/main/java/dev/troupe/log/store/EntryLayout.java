@@ -11,9 +11,9 @@ import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.log.wire.Upkeep;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An entry as it travels in a commit, and as the journal, the memory and a head's row have it. A
@@ -24,8 +24,8 @@ import java.util.List;
  * of a chain: its epoch's id, its newest block, and the rest
  * </pre>
  *
- * Random numbers have their full width, and the others are {@linkplain Packing packed}. The first
- * bit is set, which tells it from the {@link FormerEntries}.
+ * Random numbers have their full width, and the others are {@linkplain PackedOutput packed}. The
+ * first bit is set, which tells it from the {@link FormerEntries}.
  */
 final class EntryLayout {
   private static final int TAG = 0x80;
@@ -37,7 +37,7 @@ final class EntryLayout {
   private static final int DATED = 1 << 5;
   private static final int UPKEPT = 1 << 6;
 
-  private static final int MOST_FIXED_BYTES = 32 * Packing.MOST_BYTES + Upkeep.BYTES;
+  private static final int MOST_FIXED_BYTES = 32 * PackedOutput.MOST_BYTES_A_NUMBER + Upkeep.BYTES;
 
   private EntryLayout() {}
 
@@ -46,37 +46,37 @@ final class EntryLayout {
     int earlier = head.chain() instanceof Chain chain ? chain.epoch().earlier().size() : 0;
     return MOST_FIXED_BYTES
         + head.weight()
-        + (head.reminders().size() + 3 * earlier) * Packing.MOST_BYTES;
+        + (head.reminders().size() + 3 * earlier) * PackedOutput.MOST_BYTES_A_NUMBER;
   }
 
   static Bytes encoded(SeatEntry entry) {
-    var out = ByteBuffer.allocate(mostBytes(entry));
+    var out = new PackedOutput().begin(mostBytes(entry));
     put(out, entry);
-    return Bytes.copyOf(out.array(), 0, out.position());
+    return out.toBytes();
   }
 
   /** The same entry in this layout. */
   static Bytes current(Bytes name, Bytes entry) {
-    return entry.get(0) < 0 ? entry : encoded(read(name, ByteBuffer.wrap(entry.toArray())));
+    return entry.get(0) < 0 ? entry : encoded(read(name, new PackedInput(entry.toArray(), 0)));
   }
 
-  static void put(ByteBuffer out, SeatEntry entry) {
+  static void put(PackedOutput out, SeatEntry entry) {
     Head head = entry.head();
     int flags = flagsOf(entry);
-    put(out.put((byte) flags), head.version().ballot());
-    Packing.put(out, head.version().number());
+    put(out.put(flags), head.version().ballot());
+    out.putPacked(head.version().number());
     if (has(flags, PROMISED)) {
       put(out, entry.promise());
     }
     if (has(flags, HAS_STATE)) {
-      Packing.put(out, head.state());
+      out.putBytes(head.state());
     }
     if (has(flags, REMINDS)) {
-      Packing.put(out, head.reminders().size());
+      out.putPacked(head.reminders().size());
       for (Reminder reminder : head.reminders()) {
-        Packing.put(out, reminder.name());
+        out.putBytes(reminder.name());
         out.putLong(reminder.dueMillis()).putLong(reminder.periodMillis());
-        Packing.put(out, reminder.message());
+        out.putBytes(reminder.message());
       }
     }
     if (head.chain() instanceof Chain chain) {
@@ -101,133 +101,146 @@ final class EntryLayout {
     return flags;
   }
 
-  private static void put(ByteBuffer out, Ballot ballot) {
+  private static void put(PackedOutput out, Ballot ballot) {
     out.putLong(ballot.round()).putLong(ballot.proposer());
   }
 
-  private static void put(ByteBuffer out, Chain chain, int flags) {
+  private static void put(PackedOutput out, Chain chain, int flags) {
     Epoch epoch = chain.epoch();
     Block block = chain.newest();
-    Packing.put(out.putLong(epoch.id()), block.after());
+    out.putLong(epoch.id()).putPacked(block.after());
     out.putLong(block.previous());
     if (has(flags, NEW_AUTHOR)) {
       out.putLong(block.author());
     }
-    Packing.put(out, block.count());
-    Packing.put(out, block.timeMillis());
-    Packing.put(out, block.bytesBefore());
-    Packing.put(out, block.records());
-    Packing.put(out.putLong(epoch.era()), epoch.number());
-    Packing.putSigned(out, block.after() - epoch.began());
-    Packing.put(out, epoch.earlier().size());
+    out.putPacked(block.count());
+    out.putPacked(block.timeMillis());
+    out.putPacked(block.bytesBefore());
+    out.putBytes(block.records());
+    out.putLong(epoch.era()).putPacked(epoch.number());
+    out.putSigned(block.after() - epoch.began());
+    out.putPacked(epoch.earlier().size());
     for (Epoch.Ended ended : epoch.earlier()) {
-      Packing.put(out.putLong(ended.id()), ended.last());
-      Packing.put(out, ended.shift());
+      out.putLong(ended.id()).putPacked(ended.last());
+      out.putPacked(ended.shift());
     }
     if (!epoch.earlier().isEmpty()) {
-      Packing.put(out, epoch.shift());
+      out.putPacked(epoch.shift());
     }
-    Packing.put(out.putLong(chain.keySeed()), chain.keptMillis());
-    Packing.put(out, chain.keptBytes());
-    Packing.putSigned(out, block.after() - chain.bookmark());
+    out.putLong(chain.keySeed()).putPacked(chain.keptMillis());
+    out.putPacked(chain.keptBytes());
+    out.putSigned(block.after() - chain.bookmark());
     if (has(flags, DATED)) {
-      Packing.putSigned(out, block.timeMillis() - chain.datedMillis());
+      out.putSigned(block.timeMillis() - chain.datedMillis());
     }
     if (has(flags, UPKEPT)) {
-      chain.upkeep().put(out);
+      out.through(chain.upkeep()::put);
     }
   }
 
   /** Of any format. */
-  static SeatEntry read(Bytes name, ByteBuffer in) {
-    if (in.get(in.position()) >= 0) {
-      return FormerEntries.read(name, in);
+  static SeatEntry read(Bytes name, PackedInput in) {
+    if (in.peek() >= 0) {
+      return in.through(buffer -> FormerEntries.read(name, buffer));
     }
     int flags = in.get();
-    var version = new Version(ballot(in), Packing.get(in));
+    var version = new Version(ballot(in), in.getPacked());
     Ballot promise = has(flags, PROMISED) ? ballot(in) : version.ballot();
-    Bytes state = has(flags, HAS_STATE) ? Packing.getBytes(in) : Bytes.EMPTY;
+    Bytes state = has(flags, HAS_STATE) ? in.getBytes() : Bytes.EMPTY;
     List<Reminder> reminders = has(flags, REMINDS) ? reminders(in) : List.of();
     Chain chain = has(flags, HAS_CHAIN) ? chain(in, flags) : null;
     return new SeatEntry(name, promise, new Head(version, state, chain, reminders));
   }
 
-  private static List<Reminder> reminders(ByteBuffer in) {
-    var all = new Reminder[Packing.getInt(in)];
-    Arrays.setAll(
-        all,
-        _ -> new Reminder(Packing.getBytes(in), in.getLong(), in.getLong(), Packing.getBytes(in)));
+  private static List<Reminder> reminders(PackedInput in) {
+    var all = new Reminder[in.getCount()];
+    Arrays.setAll(all, _ -> new Reminder(in.getBytes(), in.getLong(), in.getLong(), in.getBytes()));
     return List.of(all);
   }
 
-  private static Chain chain(ByteBuffer in, int flags) {
+  private static Chain chain(PackedInput in, int flags) {
     long id = in.getLong();
-    long after = Packing.get(in);
-    long previous = in.getLong();
-    var block =
-        new Block(
-            after,
-            previous,
-            has(flags, NEW_AUTHOR) ? in.getLong() : previous,
-            Packing.getInt(in),
-            Packing.get(in),
-            Packing.get(in),
-            Packing.getBytes(in));
+    Block block = block(in, flags);
+    long after = block.after();
     return new Chain(
         epoch(in, id, after),
         in.getLong(),
-        Packing.get(in),
-        Packing.get(in),
-        after - Packing.getSigned(in),
+        in.getPacked(),
+        in.getPacked(),
+        after - in.getSigned(),
         block,
-        has(flags, DATED) ? block.timeMillis() - Packing.getSigned(in) : 0,
-        has(flags, UPKEPT) ? Upkeep.read(in) : Upkeep.NONE);
+        has(flags, DATED) ? block.timeMillis() - in.getSigned() : 0,
+        has(flags, UPKEPT) ? in.through(Upkeep::read) : Upkeep.NONE);
   }
 
-  private static Epoch epoch(ByteBuffer in, long id, long after) {
+  private static Block block(PackedInput in, int flags) {
+    long after = in.getPacked();
+    long previous = in.getLong();
+    long author = has(flags, NEW_AUTHOR) ? in.getLong() : previous;
+    return new Block(
+        after, previous, author, in.getCount(), in.getPacked(), in.getPacked(), in.getBytes());
+  }
+
+  /**
+   * Its newest block, or null unless it has a chain of that epoch and little else. Only of this
+   * layout.
+   */
+  static @Nullable Block readBlockOf(long epoch, PackedInput in) {
+    int flags = in.get();
+    if (!has(flags, HAS_CHAIN) || has(flags, PROMISED | REMINDS)) {
+      return null;
+    }
+    var _ = new Version(ballot(in), in.getPacked());
+    if (has(flags, HAS_STATE)) {
+      in.skipBytes();
+    }
+    return in.getLong() == epoch ? block(in, flags) : null;
+  }
+
+  private static Epoch epoch(PackedInput in, long id, long after) {
     long era = in.getLong();
-    int number = Packing.getInt(in);
-    long began = after - Packing.getSigned(in);
-    int count = Packing.getInt(in);
+    int number = in.getCount();
+    long began = after - in.getSigned();
+    int count = in.getCount();
     if (count == 0) {
       return new Epoch(id, era, number, began);
     }
     var earlier = new Epoch.Ended[count];
-    Arrays.setAll(earlier, _ -> new Epoch.Ended(in.getLong(), Packing.get(in), Packing.get(in)));
-    return new Epoch(id, era, number, began, Packing.get(in), List.of(earlier));
+    Arrays.setAll(earlier, _ -> new Epoch.Ended(in.getLong(), in.getPacked(), in.getPacked()));
+    return new Epoch(id, era, number, began, in.getPacked(), List.of(earlier));
   }
 
   /** Only of this layout. */
-  static EntryOutline readOutline(ByteBuffer in) {
+  static EntryOutline readOutline(PackedInput in) {
     int flags = in.get();
-    var version = new Version(ballot(in), Packing.get(in));
+    var version = new Version(ballot(in), in.getPacked());
     Ballot promise = has(flags, PROMISED) ? ballot(in) : version.ballot();
     if (has(flags, HAS_STATE)) {
-      Packing.skipBytes(in);
+      in.skipBytes();
     }
     int reminders = 0;
-    for (int left = has(flags, REMINDS) ? Packing.getInt(in) : 0; left > 0; left--) {
-      Packing.skipBytes(in);
+    for (int left = has(flags, REMINDS) ? in.getCount() : 0; left > 0; left--) {
+      in.skipBytes();
       reminders = EntryOutline.hash(reminders, in.getLong(), in.getLong());
-      Packing.skipBytes(in);
+      in.skipBytes();
     }
     return new EntryOutline(
         promise, version, reminders, has(flags, HAS_CHAIN) ? newest(in, flags) : null);
   }
 
-  private static EntryOutline.Newest newest(ByteBuffer in, int flags) {
+  private static EntryOutline.Newest newest(PackedInput in, int flags) {
     long epoch = in.getLong();
-    var start = new Mark(Packing.get(in), in.getLong());
+    var start = new Mark(in.getPacked(), in.getLong());
     long author = has(flags, NEW_AUTHOR) ? in.getLong() : start.author();
-    var end = new Mark(start.offset() + Packing.getInt(in), author);
-    var _ = Packing.get(in);
-    var _ = Packing.get(in);
-    int records = Packing.getInt(in);
+    var end = new Mark(start.offset() + in.getCount(), author);
+    var _ = in.getPacked();
+    var _ = in.getPacked();
+    int records = in.getCount();
     return new EntryOutline.Newest(
         epoch, start, end, records == 0 ? 0 : Block.HEADER_BYTES + records);
   }
 
-  private static Ballot ballot(ByteBuffer in) {
+  private static Ballot ballot(PackedInput in) {
     return new Ballot(in.getLong(), in.getLong());
   }
 

@@ -1,7 +1,6 @@
 package dev.troupe.log.store;
 
 import dev.troupe.state.disk.Volumes.Range;
-import java.nio.ByteBuffer;
 
 /**
  * Where the payloads of one run lie.
@@ -9,16 +8,16 @@ import java.nio.ByteBuffer;
  * @param checksum their CRC32C
  */
 record Extent(int volume, int offset, int length, int checksum) {
-  static final int MOST_BYTES = 3 * Packing.MOST_BYTES + Integer.BYTES;
+  static final int MOST_BYTES = 3 * PackedOutput.MOST_BYTES_A_NUMBER + Integer.BYTES;
 
-  static Extent read(ByteBuffer in) {
-    return new Extent(Packing.getInt(in), Packing.getInt(in), Packing.getInt(in), in.getInt());
+  static Extent read(PackedInput in) {
+    return new Extent(in.getCount(), in.getCount(), in.getCount(), in.getInt());
   }
 
-  void put(ByteBuffer out) {
-    Packing.put(out, volume);
-    Packing.put(out, offset);
-    Packing.put(out, length);
+  void put(PackedOutput out) {
+    out.putPacked(volume);
+    out.putPacked(offset);
+    out.putPacked(length);
     out.putInt(checksum);
   }
 

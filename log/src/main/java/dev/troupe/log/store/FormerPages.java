@@ -57,7 +57,9 @@ final class FormerPages {
         int shard = in.getShort();
         Bytes name = LogLayout.bytes(in);
         int from = in.position();
-        var _ = EntryLayout.read(name, in); // Only so is its length found.
+        var entry = new PackedInput(page, from);
+        var _ = EntryLayout.read(name, entry); // Only so is its length found.
+        in.position(entry.position());
         if (replay.wants(number, shard)) {
           replay.onChange(number, shard, name, Bytes.copyOf(page, from, in.position() - from));
         }

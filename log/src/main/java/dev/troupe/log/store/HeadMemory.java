@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The {@link ShardHeads} of one store, their bounds, and when each is due to be sealed.
  * Thread-safe.
  *
- * <p>A quarter of the memory, or what changes cannot use, is for the tables, in equal parts for the
+ * <p>Half of the memory, or what changes cannot use, is for the tables, in equal parts for the
  * shards that are in use. The rest is for changes. The shards are sealed in turn, so each holds
  * half of a round's changes on average, and a round is longer than the memory.
  */
@@ -47,7 +47,7 @@ final class HeadMemory {
 
   HeadMemory(long bytes, long seed) {
     this.seed = seed;
-    changeBytes = Math.min(bytes / 4 * 3, MOST_CHANGE_BYTES);
+    changeBytes = Math.min(bytes / 2, MOST_CHANGE_BYTES);
     tableBytes = bytes - changeBytes;
     limitBytes = Math.max(changeBytes, LEAST_LIMIT);
     roundBytes = changeBytes * 3 / 2;
@@ -68,7 +68,7 @@ final class HeadMemory {
     if (find(shard) instanceof ShardHeads found) {
       return found;
     }
-    var made = new ShardHeads(pool, this::bytesOfATable, roomForCopies, tableBytes / 2, seed);
+    var made = new ShardHeads(pool, this::bytesOfATable, roomForCopies, tableBytes / 3, seed);
     List<@Nullable ShardHeads> all = new ArrayList<>(shards);
     while (all.size() <= shard) {
       all.add(null);

@@ -41,6 +41,9 @@ final class LogLayout {
   /** The same, for a head whose records are counted in the row 'u'. */
   static final byte COUNTED = 3;
 
+  /** The same with {@link LogSlot#hasFirst}. */
+  static final byte HAS_FIRST = 4;
+
   static final byte RUNS = Table.PILED_UP;
   static final byte HEADS = 'h';
   static final byte STRAYS = 's';
@@ -170,7 +173,7 @@ final class LogLayout {
   static ByteBuffer open(byte[] row) {
     var in = ByteBuffer.wrap(row);
     byte format = in.get();
-    if (format != FORMAT && format != COUNTED) {
+    if (format < FORMAT || format > HAS_FIRST) {
       throw new StorageException("a row of the logs is in the format " + row[0], false, null);
     }
     return in;

@@ -53,6 +53,9 @@ final class LogSlot {
   /** The highest offset that it has ever filed. */
   long top;
 
+  /** If so, it has filed the log's first block, and has deleted none since. */
+  boolean hasFirst;
+
   /** The least time, and the least {@link Block#bytesThrough}, of the blocks that expire next. */
   long oldestMillis = NEVER;
 
@@ -92,8 +95,8 @@ final class LogSlot {
     this.name = name;
     this.row = row;
     if (row != null) {
-      entry = read(LogLayout.open(row));
-      counted = row[0] == LogLayout.COUNTED ? bytesInHead() : 0;
+      entry = read(row);
+      counted = row[0] != LogLayout.FORMAT ? bytesInHead() : 0;
     } else {
       entry = new SeatEntry(name, Ballot.NONE, Head.NONE);
     }
@@ -151,7 +154,9 @@ final class LogSlot {
     }
   }
 
-  private SeatEntry read(ByteBuffer in) {
+  private SeatEntry read(byte[] bytes) {
+    var in = new PackedInput(bytes, LogLayout.open(bytes).position());
+    hasFirst = bytes[0] == LogLayout.HAS_FIRST;
     writtenBelow = in.getLong();
     floor = in.getLong();
     whole = in.getLong();
@@ -160,23 +165,27 @@ final class LogSlot {
     oldestBytes = in.getLong();
     expiry = in.getLong();
     SeatEntry stored = EntryLayout.read(name, in);
-    if (in.hasRemaining()) {
+    if (in.remaining() > 0) {
       amended = in.getLong();
       cleared = in.getLong();
-      run = in.slice().position(in.remaining());
+      run = ByteBuffer.wrap(bytes).slice(in.position(), in.remaining()).position(in.remaining());
       runLast = top;
     }
     return stored;
   }
 
-  private byte[] encoded() {
-    var out = ByteBuffer.allocate(HEADER_BYTES + EntryLayout.mostBytes(entry) + run.position());
-    out.put(LogLayout.COUNTED).putLong(writtenBelow).putLong(floor).putLong(whole).putLong(top);
+  private byte[] encoded(PackedOutput out) {
+    out.begin(HEADER_BYTES + EntryLayout.mostBytes(entry) + run.position());
+    out.put(hasFirst ? LogLayout.HAS_FIRST : LogLayout.COUNTED)
+        .putLong(writtenBelow)
+        .putLong(floor)
+        .putLong(whole)
+        .putLong(top);
     EntryLayout.put(out.putLong(oldestMillis).putLong(oldestBytes).putLong(expiry), entry);
     if (amended != 0 || cleared != 0 || run.position() > 0) {
-      out.putLong(amended).putLong(cleared).put(run.duplicate().flip());
+      out.putLong(amended).putLong(cleared).putAll(run.array(), run.arrayOffset(), run.position());
     }
-    return LogLayout.written(out);
+    return out.toArray();
   }
 
   /** Whether the run, which is not in a row yet, has the record after that offset. */
@@ -193,6 +202,7 @@ final class LogSlot {
   void addToRun(Block block) {
     run = LogLayout.put(Buffers.withRoom(run, block.weight()), block);
     runLast = block.last();
+    hasFirst |= block.previous() == Block.NOBODY && floor <= block.after();
     onKept(block);
   }
 
@@ -234,7 +244,7 @@ final class LogSlot {
       row = null;
       draft.delete(LogLayout.headKey(shard, name));
     } else {
-      row = encoded();
+      row = encoded(draft.scratch());
       draft.put(LogLayout.headKey(shard, name), row);
     }
     if (expiry != indexed && indexed != NEVER) {

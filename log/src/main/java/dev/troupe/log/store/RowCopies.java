@@ -87,8 +87,11 @@ final class RowCopies {
     return pageOf(slot).getShort(at(slot));
   }
 
+  /** Large rows change their lengths often, and so need few sizes to find a free slot. */
   private static int grainsOf(int length) {
-    return Math.ceilDiv(Short.BYTES + length, GRAIN_BYTES);
+    int grains = Math.ceilDiv(Short.BYTES + length, GRAIN_BYTES);
+    int step = Math.max(1, Integer.highestOneBit(grains) / 2);
+    return Math.ceilDiv(grains, step) * step;
   }
 
   private ByteBuffer pageOf(int slot) {

@@ -45,7 +45,7 @@ final class RunOutline {
   }
 
   /** Takes apart the blocks in a buffer, up to its position. */
-  static void split(ByteBuffer run, ByteBuffer outline, ByteBuffer payloads) {
+  static void split(ByteBuffer run, PackedOutput outline, ByteBuffer payloads) {
     long after = -1;
     long author = 0;
     long bytesThrough = 0;
@@ -60,19 +60,18 @@ final class RunOutline {
       author = run.getLong(at + AUTHOR);
       boolean isNew = author != run.getLong(at + PREVIOUS);
       boolean isOpaque = !areRecords(run, from, end);
-      outline.put(
-          (byte) ((leaps ? LEAPS : 0) | (isNew ? NEW_AUTHOR : 0) | (isOpaque ? OPAQUE : 0)));
+      outline.put((leaps ? LEAPS : 0) | (isNew ? NEW_AUTHOR : 0) | (isOpaque ? OPAQUE : 0));
       if (leaps) {
-        Packing.put(outline, run.getLong(at));
+        outline.putPacked(run.getLong(at));
         outline.putLong(run.getLong(at + PREVIOUS));
-        Packing.put(outline, run.getLong(at + BYTES_BEFORE));
+        outline.putPacked(run.getLong(at + BYTES_BEFORE));
       }
       if (isNew) {
         outline.putLong(author);
       }
-      Packing.put(outline, run.getInt(at + COUNT));
-      Packing.putSigned(outline, run.getLong(at + TIME) - time);
-      Packing.put(outline, end - from);
+      outline.putPacked(run.getInt(at + COUNT));
+      outline.putSigned(run.getLong(at + TIME) - time);
+      outline.putPacked(end - from);
       if (isOpaque) {
         payloads.put(run.array(), run.arrayOffset() + from, end - from);
       } else {
@@ -94,11 +93,11 @@ final class RunOutline {
   }
 
   private static void splitRecords(
-      ByteBuffer run, int from, int end, ByteBuffer outline, ByteBuffer payloads) {
+      ByteBuffer run, int from, int end, PackedOutput outline, ByteBuffer payloads) {
     for (int at = from; at < end; ) {
       long key = run.getLong(at);
       int length = run.getInt(at + Long.BYTES);
-      Packing.put(outline, 2L * length + (key == 0 ? 0 : 1));
+      outline.putPacked(2L * length + (key == 0 ? 0 : 1));
       if (key != 0) {
         outline.putLong(key);
       }
@@ -108,7 +107,7 @@ final class RunOutline {
   }
 
   /** Puts the blocks together again. Without payloads, they have zeros in their place. */
-  static List<Block> join(ByteBuffer outline, @Nullable ByteBuffer payloads) {
+  static List<Block> join(PackedInput outline, @Nullable ByteBuffer payloads) {
     List<Block> blocks = new ArrayList<>();
     for (var at = new Reader(outline); at.nextBlock(); ) {
       var records = ByteBuffer.allocate(at.length);
@@ -129,7 +128,7 @@ final class RunOutline {
    * One block with the keys of all from the first that ends above an offset, to the first that
    * reaches another. The run must end above the former.
    */
-  static Block joinKeys(ByteBuffer outline, long after, long through) {
+  static Block joinKeys(PackedInput outline, long after, long through) {
     var keys = ByteBuffer.allocate(2 * outline.remaining());
     var at = new Reader(outline);
     Mark start = null;
@@ -155,7 +154,7 @@ final class RunOutline {
 
   /** Its fields are those of the block, and of the record, that it has got to. */
   private static final class Reader {
-    private final ByteBuffer in;
+    private final PackedInput in;
     long after;
     long previous;
     long author;
@@ -168,7 +167,7 @@ final class RunOutline {
     int payloadLength;
     private int lengthLeft;
 
-    Reader(ByteBuffer in) {
+    Reader(PackedInput in) {
       this.in = in;
     }
 
@@ -178,18 +177,18 @@ final class RunOutline {
 
     /** Only once all records of the one before are read. */
     boolean nextBlock() {
-      if (!in.hasRemaining()) {
+      if (in.remaining() == 0) {
         return false;
       }
       int shape = in.get();
       boolean leaps = (shape & LEAPS) != 0;
-      after = leaps ? Packing.get(in) : last();
+      after = leaps ? in.getPacked() : last();
       previous = leaps ? in.getLong() : author;
-      bytesBefore = leaps ? Packing.get(in) : bytesBefore + Block.HEADER_BYTES + length;
+      bytesBefore = leaps ? in.getPacked() : bytesBefore + Block.HEADER_BYTES + length;
       author = (shape & NEW_AUTHOR) != 0 ? in.getLong() : previous;
-      count = Packing.getInt(in);
-      time += Packing.getSigned(in);
-      length = Packing.getInt(in);
+      count = in.getCount();
+      time += in.getSigned();
+      length = in.getCount();
       isOpaque = (shape & OPAQUE) != 0;
       lengthLeft = isOpaque ? 0 : length;
       return true;
@@ -199,7 +198,7 @@ final class RunOutline {
       if (lengthLeft == 0) {
         return false;
       }
-      long doubled = Packing.get(in);
+      long doubled = in.getPacked();
       payloadLength = (int) (doubled / 2);
       key = doubled % 2 == 0 ? 0 : in.getLong();
       lengthLeft -= Block.RECORD_HEADER_BYTES + payloadLength;

@@ -1,7 +1,6 @@
 package dev.troupe.log.store;
 
 import dev.troupe.log.wire.Block;
-import dev.troupe.log.wire.Buffers;
 import dev.troupe.log.wire.Detail;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -18,13 +17,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunRows {
   private static final byte TAG = (byte) 0x80;
-  private static final int MOST_HEADER_BYTES = 1 + Extent.MOST_BYTES + Packing.MOST_BYTES;
+  private static final int MOST_HEADER_BYTES =
+      1 + Extent.MOST_BYTES + PackedOutput.MOST_BYTES_A_NUMBER;
 
   private final Draft draft;
   private final Payloads payloads;
   private final Remains remains;
-  private ByteBuffer outline = ByteBuffer.allocate(0);
-  private ByteBuffer row = ByteBuffer.allocate(0);
+  private final PackedOutput outline = new PackedOutput();
+  private final PackedOutput row = new PackedOutput();
 
   RunRows(Draft draft, Payloads payloads, Remains remains) {
     this.draft = draft;
@@ -37,30 +37,32 @@ final class RunRows {
    * returns the new one.
    */
   byte[] add(byte[] key, ByteBuffer run) {
-    outline = Buffers.withRoom(outline.clear(), RunOutline.mostBytes(run.position()));
+    int mostBytes = RunOutline.mostBytes(run.position());
     ByteBuffer out = payloads.begin(key, run.position());
     int from = out.position();
-    RunOutline.split(run, outline, out);
+    RunOutline.split(run, outline.begin(mostBytes), out);
     draft.count(run.position());
-    return put(key, payloads.end(key, from), run.position(), outline.flip());
+    return put(key, header(payloads.end(key, from), run.position(), mostBytes).putAll(outline));
   }
 
-  private byte[] put(byte[] key, Extent extent, int plainBytes, ByteBuffer itsOutline) {
-    row = Buffers.withRoom(row.clear(), MOST_HEADER_BYTES + itsOutline.remaining());
-    extent.put(row.put(TAG));
-    Packing.put(row, plainBytes);
-    byte[] stored = LogLayout.written(row.put(itsOutline));
+  private PackedOutput header(Extent extent, int plainBytes, int mostOutlineBytes) {
+    extent.put(row.begin(MOST_HEADER_BYTES + mostOutlineBytes).put(TAG));
+    return row.putPacked(plainBytes);
+  }
+
+  private byte[] put(byte[] key, PackedOutput written) {
+    byte[] stored = written.toArray();
     draft.put(key, stored);
     return stored;
   }
 
   /** Unless it reads {@code withPayloads}, those may be zeros. */
   List<Block> blocksOf(byte[] stored, boolean withPayloads) {
-    var in = ByteBuffer.wrap(stored);
+    var in = new PackedInput(stored, 0);
     if (!(extentIn(in) instanceof Extent extent)) {
-      return plainBlocksIn(in);
+      return plainBlocksIn(ByteBuffer.wrap(stored));
     }
-    var _ = Packing.get(in);
+    var _ = in.getPacked();
     if (!withPayloads) {
       draft.onTouched(extent.length() / 16);
     }
@@ -69,11 +71,11 @@ final class RunRows {
 
   /** Those of its blocks that a range may need. See {@link Detail#KEYS}. */
   List<Block> keysOf(byte[] stored, long after, long through) {
-    var in = ByteBuffer.wrap(stored);
+    var in = new PackedInput(stored, 0);
     if (extentIn(in) == null) {
-      return plainBlocksIn(in);
+      return plainBlocksIn(ByteBuffer.wrap(stored));
     }
-    var _ = Packing.get(in);
+    var _ = in.getPacked();
     return List.of(RunOutline.joinKeys(in, after, through));
   }
 
@@ -93,9 +95,9 @@ final class RunRows {
 
   void delete(byte[] key, byte[] stored, Discarding why) {
     draft.delete(key);
-    var in = ByteBuffer.wrap(stored);
+    var in = new PackedInput(stored, 0);
     if (extentIn(in) instanceof Extent extent) {
-      draft.count(-Packing.get(in));
+      draft.count(-in.getPacked());
       remains.onExtentLeft(key, extent, why);
     } else {
       draft.count(-stored.length);
@@ -120,28 +122,29 @@ final class RunRows {
 
   /** Whether a copy of a row still points to its payloads, if its run is still there. */
   boolean isInPlace(byte[] stored) {
-    return extentIn(ByteBuffer.wrap(stored)) instanceof Extent extent
+    return extentIn(new PackedInput(stored, 0)) instanceof Extent extent
         && payloads.isSettled(extent.volume());
   }
 
   /** If the key's run still has its payloads at that place, they move to the newest volume. */
   void moveIfAt(byte[] key, int volume, int offset) {
-    ByteBuffer in = draft.get(key) instanceof byte[] stored ? ByteBuffer.wrap(stored) : null;
-    if (in != null
-        && extentIn(in) instanceof Extent old
-        && old.volume() == volume
-        && old.offset() == offset) {
+    if (!(draft.get(key) instanceof byte[] stored)) {
+      return;
+    }
+    var in = new PackedInput(stored, 0);
+    if (extentIn(in) instanceof Extent old && old.volume() == volume && old.offset() == offset) {
       payloads.onMoving(volume);
       ByteBuffer bytes = payloads.read(old);
       ByteBuffer out = payloads.begin(key, old.length());
       int from = out.position();
       out.put(bytes);
-      put(key, payloads.end(key, from), Packing.getInt(in), in);
+      PackedOutput moved = header(payloads.end(key, from), in.getCount(), stored.length);
+      put(key, moved.putAll(stored, in.position(), in.remaining()));
       payloads.release(key, old, 0);
     }
   }
 
-  private static @Nullable Extent extentIn(ByteBuffer stored) {
-    return stored.get(0) == TAG ? Extent.read(stored.position(1)) : null;
+  private static @Nullable Extent extentIn(PackedInput stored) {
+    return stored.get() == TAG ? Extent.read(stored) : null;
   }
 }

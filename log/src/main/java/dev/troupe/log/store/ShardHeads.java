@@ -92,8 +92,10 @@ final class ShardHeads {
   private final Changes changes;
   private final RowCopies copies;
 
-  /** The last of the room for copies is not for {@link RecentRuns}, which spare less work. */
-  private final long roomForRowsOnly;
+  /**
+   * The last of the room for copies is for the rows of logs with records, which each pass needs.
+   */
+  private final long reservedRoom;
 
   private final ChunkPool pool;
   private final IntSupplier tableBytes;
@@ -110,9 +112,9 @@ final class ShardHeads {
       ChunkPool pool,
       IntSupplier tableBytes,
       AtomicLong roomForCopies,
-      long roomForRowsOnly,
+      long reservedRoom,
       long seed) {
-    this.roomForRowsOnly = roomForRowsOnly;
+    this.reservedRoom = reservedRoom;
     copies = new RowCopies(roomForCopies);
     this.pool = pool;
     this.tableBytes = tableBytes;
@@ -370,9 +372,12 @@ final class ShardHeads {
       return;
     }
     removeCopies(row);
-    table.set(row, Field.COPY, stored == null ? RowCopies.NONE : copies.add(stored, 0));
+    table.set(
+        row,
+        Field.COPY,
+        stored == null ? RowCopies.NONE : copies.add(stored, recent == null ? reservedRoom : 0));
     if (recent != null) {
-      table.set(row, Field.RECENT, copies.add(recent, roomForRowsOnly));
+      table.set(row, Field.RECENT, copies.add(recent, reservedRoom));
     }
     if (place <= table.get(row, Field.SEALED)) {
       return;

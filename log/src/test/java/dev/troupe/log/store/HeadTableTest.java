@@ -88,7 +88,7 @@ class HeadTableTest {
     for (int id = 0; id < names; id++) {
       assertThat(heads.digestOf(0, promised(id).name())).isEqualTo(promised(id).digest());
     }
-    assertThat(store.memory().of(0).tableCapacity()).isLessThanOrEqualTo(MEMORY_BYTES / 4);
+    assertThat(store.memory().of(0).tableCapacity()).isLessThanOrEqualTo(MEMORY_BYTES / 2);
   }
 
   /** So many that some of their hashes are equal. */

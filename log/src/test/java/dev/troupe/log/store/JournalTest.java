@@ -302,7 +302,8 @@ class JournalTest {
     for (long number = first; number < first + changes; number++) {
       Bytes name = Bytes.copyOf(new byte[] {(byte) number});
       int from = LogLayout.put(page.putShort((short) 3), name).position();
-      EntryLayout.put(page, new SeatEntry(name, new Ballot(number, 1), Head.NONE.withState(name)));
+      var entry = new SeatEntry(name, new Ballot(number, 1), Head.NONE.withState(name));
+      LogLayout.putBare(page, EntryLayout.encoded(entry));
       all.add(new Found(number, 3, name, Bytes.copyOf(page.array(), from, page.position() - from)));
     }
     put(LogLayout.pageKey(first), LogLayout.written(page));

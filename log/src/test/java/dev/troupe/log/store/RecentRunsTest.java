@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Cutoff;
+import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.log.wire.LogQuestion.Fetch;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.MemoryStorage;
@@ -46,6 +47,36 @@ class RecentRunsTest {
     assertThat(scans).isZero();
     assertThat(read(entries, name, 70).getFirst().last()).isEqualTo(71);
     assertThat(scans).isOne();
+  }
+
+  @Test
+  void aRunThatHasMovedIsFoundInItsNewPlace() {
+    post(NAMES.getFirst(), 10);
+    post(NAMES.getLast(), 30);
+    store.sealAll();
+    entries.blocks().drop(0, NAMES.getLast(), 30);
+
+    while (entries.tidySome(0, false)) {
+      entries.writeChanges();
+    }
+
+    assertThat(disk.volumes().sizes()).containsOnlyKeys(2);
+    assertThat(read(entries, NAMES.getFirst(), 0)).isEqualTo(blocks(NAMES.getFirst(), 0, 10));
+  }
+
+  @Test
+  void aLogIsComparedWithOtherSeatsOnlyOnceItHasDeletedSomething() {
+    Bytes name = NAMES.getFirst();
+    post(name, 30);
+    store.sealAll();
+    assertThat(entries.blocks().list(0, Bytes.EMPTY, 1).getFirst().mayHaveDeleted()).isFalse();
+
+    var rules = List.of(new Cutoff.Rule(name, new KeptLimits(1_000, 1_000), true));
+    entries.blocks().expire(entries.slot(0, name), new Cutoff(1L << 40, rules));
+    post(name, 30);
+    store.sealAll();
+
+    assertThat(entries.blocks().list(0, Bytes.EMPTY, 1).getFirst().mayHaveDeleted()).isTrue();
   }
 
   @Test

@@ -15,7 +15,6 @@ import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.MemoryStorage;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -109,7 +108,7 @@ class SealingTest {
 
   private static boolean commit(OpenStore store, SeatEntry entry) {
     Bytes encoded = EntryLayout.encoded(entry);
-    assertThat(EntryLayout.read(NAME, ByteBuffer.wrap(encoded.toArray()))).isEqualTo(entry);
+    assertThat(EntryLayout.read(NAME, new PackedInput(encoded.toArray(), 0))).isEqualTo(entry);
     assertThat(EntryOutline.of(encoded)).isEqualTo(EntryOutline.of(entry));
     var _ = store.heads().digestOf(0, NAME);
     boolean mayLack = store.heads().put(0, NAME, encoded, EntryOutline.of(encoded));

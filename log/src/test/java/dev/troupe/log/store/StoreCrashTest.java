@@ -62,6 +62,27 @@ class StoreCrashTest {
   }
 
   @Test
+  void aRewriteThatIsUndoneFindsItsOldPayloads() {
+    for (int number = 1; number <= 20; number++) {
+      store.heads().put(0, entry(name(0), number));
+    }
+    store.heads().commit();
+    store.sealAll();
+    Entries entries = store.stripe(0);
+    LogSlot slot = entries.slot(0, name(0));
+    entries.blocks().rewrite(slot, 2, 3, Block::withoutPayloads);
+    entries.write(slot);
+    Disk harmed = disk;
+    disk = new Disk();
+
+    entries.tidySome(0, false);
+
+    var left = new Disk();
+    left.copyFrom(harmed);
+    assertThat(Histories.read(open(left).stripe(0), 0, name(0))).hasSize(20);
+  }
+
+  @Test
   void rowsThatAreAheadOfTheJournalAreDamage() {
     store.heads().put(0, entry(name(0), 1));
     store.heads().commit();
