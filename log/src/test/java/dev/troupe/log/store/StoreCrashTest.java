@@ -63,6 +63,8 @@ class StoreCrashTest {
 
   @Test
   void aRewriteThatIsUndoneFindsItsOldPayloads() {
+    Disk harmed = disk;
+    disk = new Disk();
     for (int number = 1; number <= 20; number++) {
       store.heads().put(0, entry(name(0), number));
     }
@@ -72,8 +74,6 @@ class StoreCrashTest {
     LogSlot slot = entries.slot(0, name(0));
     entries.blocks().rewrite(slot, 2, 3, Block::withoutPayloads);
     entries.write(slot);
-    Disk harmed = disk;
-    disk = new Disk();
 
     entries.tidySome(0, false);
 
