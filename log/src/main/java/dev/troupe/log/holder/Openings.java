@@ -22,6 +22,9 @@ final class Openings {
   private static final long BETWEEN_WIDENINGS = Duration.ofSeconds(2).toNanos();
   private static final int MOST_WIDENINGS = 2;
 
+  /** With larger heads the links or the disks are the limit, and a wider line only waits longer. */
+  private static final int SMALL_HEAD_BYTES = 4 << 10;
+
   /** What a round costs a seat apart from its head. */
   private static final int ROUND_BYTES = 256;
 
@@ -90,7 +93,8 @@ final class Openings {
 
   private void beginMore() {
     isDue = false;
-    long lasted = promises.isEmpty() ? 0 : host.nanoTime() - lineBeganAt;
+    long lasted =
+        promises.isEmpty() || expectedBytes > SMALL_HEAD_BYTES ? 0 : host.nanoTime() - lineBeganAt;
     int most = MOST_BYTES << Math.min(MOST_WIDENINGS, lasted / BETWEEN_WIDENINGS);
     while (bytes < most && commits.poll() instanceof Turn next) {
       next.begin(0);
