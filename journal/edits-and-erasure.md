@@ -62,4 +62,4 @@ Each figure is one run on a machine that other work shared.
 - Any edit has its seats purge RocksDB within five minutes. Where edits never stop, neither does that. It was not measured under load.
 - A room makes one change at a time, so by the figures above about 120 a second.
 - An erased user's record keeps the names of its last rooms, since its removals must outlast held requests.
-- A spare is told only from the homes' memory. One that stays cut off, without a restart, while all three homes restart, keeps its copy until it expires or the log is amended again.
+- A spare is told only from the homes' memory. One that stays cut off, without a restart, while all three homes restart, should keep its copy until its hourly sweep. That was not tested.
