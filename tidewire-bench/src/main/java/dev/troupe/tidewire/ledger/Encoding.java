@@ -16,6 +16,7 @@ import dev.troupe.tidewire.ledger.Entry.Stored;
 import dev.troupe.tidewire.ledger.Entry.StoredPost;
 import dev.troupe.tidewire.ledger.Entry.Stray;
 import dev.troupe.tidewire.ledger.Entry.Stretch;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -25,31 +26,59 @@ import java.util.List;
 
 /** An entry is a letter and its components, each as a zigzag varint. */
 final class Encoding {
+  private static final int LONGEST_NUMBER = 10;
   private static final Answer[] ANSWERS = Answer.values();
   private static final Cause[] CAUSES = Cause.values();
 
   private Encoding() {}
 
+  /** Nearly all entries are of two kinds, which the compiler should see without the others. */
   static void write(Entry entry, FastByteArrayOutputStream out) {
+    if (entry instanceof Post post) {
+      writePost(post, out);
+    } else if (entry instanceof Stretch stretch) {
+      writeStretch(stretch, out);
+    } else {
+      writeAny(entry, out);
+    }
+  }
+
+  private static void writePost(Post post, FastByteArrayOutputStream out) {
+    write(
+        out,
+        'P',
+        post.room(),
+        post.user(),
+        pack(post.seat()),
+        post.connection(),
+        post.due(),
+        post.answered() - post.due(),
+        post.answer().ordinal(),
+        pack(post.setback()),
+        post.epoch(),
+        post.offset());
+  }
+
+  private static void writeStretch(Stretch it, FastByteArrayOutputStream out) {
+    write(
+        out,
+        'S',
+        it.room(),
+        it.user(),
+        pack(it.seat()),
+        it.from(),
+        it.to(),
+        it.epoch(),
+        it.after(),
+        it.last(),
+        it.began().ordinal(),
+        it.ended().ordinal());
+  }
+
+  private static void writeAny(Entry entry, FastByteArrayOutputStream out) {
     switch (entry) {
-      case Post post -> {
-        write(out, 'P'); // Nearly all entries are these, so they do without an array.
-        write(out, post.room());
-        write(out, post.user());
-        write(out, pack(post.seat()));
-        write(out, post.connection());
-        write(out, post.due());
-        write(out, post.answered() - post.due());
-        write(out, post.answer().ordinal());
-        write(out, pack(post.setback()));
-        write(out, post.epoch());
-        write(out, post.offset());
-      }
-      case Stretch stretch -> {
-        write(out, 'S', stretch.room(), stretch.user(), pack(stretch.seat()), stretch.from());
-        write(out, stretch.to(), stretch.epoch(), stretch.after(), stretch.last());
-        write(out, stretch.began().ordinal(), stretch.ended().ordinal());
-      }
+      case Post post -> writePost(post, out);
+      case Stretch stretch -> writeStretch(stretch, out);
       case Late(int room, int user, var seat, long epoch, long offset, long at) ->
           write(out, 'L', room, user, pack(seat), epoch, offset, at);
       case Jump(int room, int user, long epoch, long after, long next, long at) ->
@@ -158,17 +187,20 @@ final class Encoding {
   }
 
   private static void write(FastByteArrayOutputStream out, long... numbers) {
+    int at = out.length;
+    byte[] bytes = ByteArrays.grow(out.array, at + LONGEST_NUMBER * numbers.length, at);
     for (long number : numbers) {
-      write(out, number);
+      long rest = number << 1 ^ number >> 63;
+      for (; rest >>> 7 != 0; rest >>>= 7) {
+        bytes[at++] = (byte) (rest | 0x80);
+      }
+      bytes[at++] = (byte) rest;
     }
-  }
-
-  private static void write(FastByteArrayOutputStream out, long number) {
-    long rest = number << 1 ^ number >> 63;
-    for (; rest >>> 7 != 0; rest >>>= 7) {
-      out.write((int) rest | 0x80);
+    if (bytes != out.array) {
+      out.array = bytes;
     }
-    out.write((int) rest);
+    out.length = at;
+    out.position(at);
   }
 
   private static long number(InputStream in) throws IOException {

@@ -7,12 +7,11 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.Arrays;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Appends entries from any thread, in no particular order. They wait in memory for {@link #flush},
@@ -20,11 +19,6 @@ import org.jspecify.annotations.Nullable;
  * whichever buffer is free.
  */
 public final class LedgerWriter implements Consumer<Entry>, AutoCloseable {
-  private static final int BUFFERS = 16;
-
-  /** Neighbouring slots would share a cache line. */
-  private static final int SPACING = 16;
-
   /** So much is appended in one system call, which no other thread's bytes can interrupt. */
   private static final int WHOLE_BYTES = 4096;
 
@@ -39,9 +33,8 @@ public final class LedgerWriter implements Consumer<Entry>, AutoCloseable {
   /** It takes the place of the next one that is flushed. New ones would lengthen each pause. */
   private FastByteArrayOutputStream spare = new FastByteArrayOutputStream();
 
-  /** Null while a thread has the buffer. */
-  private final AtomicReferenceArray<@Nullable FastByteArrayOutputStream> buffers =
-      new AtomicReferenceArray<>(BUFFERS * SPACING);
+  private final Stripes stripes = new Stripes();
+  private final FastByteArrayOutputStream[] buffers = new FastByteArrayOutputStream[Stripes.COUNT];
 
   /** Starts a new file. Whoever adds to more than {@code bound} waiting bytes writes them out. */
   public LedgerWriter(Path path, int bound) throws IOException {
@@ -51,10 +44,8 @@ public final class LedgerWriter implements Consumer<Entry>, AutoCloseable {
   /** The same, on any thread-safe stream. */
   public LedgerWriter(OutputStream file, int bound) {
     this.file = file;
-    this.boundOfEach = bound / BUFFERS;
-    for (int buffer = 0; buffer < BUFFERS; buffer++) {
-      buffers.set(buffer * SPACING, new FastByteArrayOutputStream());
-    }
+    this.boundOfEach = bound / Stripes.COUNT;
+    Arrays.setAll(buffers, _ -> new FastByteArrayOutputStream());
   }
 
   @Override
@@ -65,18 +56,12 @@ public final class LedgerWriter implements Consumer<Entry>, AutoCloseable {
       write(bytes);
       return;
     }
-    for (long choice = Thread.currentThread().threadId(); ; choice++) {
-      int slot = (int) (choice % BUFFERS) * SPACING;
-      FastByteArrayOutputStream buffer = take(slot);
-      if (buffer != null) {
-        Encoding.write(entry, buffer);
-        boolean full = buffer.length > boundOfEach;
-        buffers.setRelease(slot, buffer);
-        if (full) {
-          flush();
-        }
-        return;
-      }
+    int stripe = stripes.takeAny();
+    Encoding.write(entry, buffers[stripe]);
+    boolean full = buffers[stripe].length > boundOfEach;
+    stripes.giveBack(stripe);
+    if (full) {
+      flush();
     }
   }
 
@@ -88,13 +73,12 @@ public final class LedgerWriter implements Consumer<Entry>, AutoCloseable {
 
   /** Hands all entries so far to the operating system. */
   public synchronized void flush() {
-    for (int slot = 0; slot < buffers.length(); slot += SPACING) {
-      FastByteArrayOutputStream taken;
-      while ((taken = take(slot)) == null) {
-        Thread.yield();
-      }
+    for (int stripe = 0; stripe < Stripes.COUNT; stripe++) {
+      stripes.take(stripe);
+      FastByteArrayOutputStream taken = buffers[stripe];
       boolean empty = taken.length == 0;
-      buffers.setRelease(slot, empty ? taken : spare);
+      buffers[stripe] = empty ? taken : spare;
+      stripes.giveBack(stripe);
       if (!empty) {
         spare = taken;
         try {
@@ -110,10 +94,6 @@ public final class LedgerWriter implements Consumer<Entry>, AutoCloseable {
   public void close() throws IOException {
     flush();
     file.close();
-  }
-
-  private @Nullable FastByteArrayOutputStream take(int slot) {
-    return buffers.getAndSet(slot, null);
   }
 
   private void write(FastByteArrayOutputStream bytes) {

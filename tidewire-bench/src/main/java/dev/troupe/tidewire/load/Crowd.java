@@ -6,10 +6,13 @@ import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.workload.World;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,9 +31,13 @@ final class Crowd {
   /**
    * The session of a connection that was dropped lingers for so long, and gives its last answers.
    */
-  private static final long CLOSE_AFTER_MILLIS = 1000;
+  private static final Duration LINGER = Duration.ofSeconds(1);
+
+  private static final Duration CLOSE_EVERY = Duration.ofMillis(10);
 
   private static final long KNOCK_AFTER_MILLIS = 1000;
+
+  private record Lingering(Recorder recorder, long untilNanos) {}
 
   private final Stage stage;
   private final World world;
@@ -41,6 +48,7 @@ final class Crowd {
   /** By a user's first node, and then by its place there. Most rows are never needed. */
   private final AtomicReferenceArray<Recorder[][]> clients;
 
+  private final Queue<Lingering> lingering = new ConcurrentLinkedQueue<>();
   private final IntArrayList users = new IntArrayList();
   private final AtomicInteger size = new AtomicInteger();
   private volatile @Nullable Departure departure;
@@ -150,7 +158,19 @@ final class Crowd {
 
   /** The client signs in again with its positions, while its old connection lingers. */
   void reconnect(Recorder old) {
-    replace(old, () -> later(CLOSE_AFTER_MILLIS, old::close));
+    replace(old, () -> lingering.add(new Lingering(old, System.nanoTime() + LINGER.toNanos())));
+  }
+
+  /** Closes the old connections until the run is over. A timer for each would cost a wake-up. */
+  void closeLingering() throws InterruptedException {
+    while (!over) {
+      Thread.sleep(CLOSE_EVERY);
+      while (lingering.peek() instanceof Lingering(var old, long until)
+          && System.nanoTime() - until >= 0) {
+        lingering.remove();
+        old.close();
+      }
+    }
   }
 
   /** The client's connection is closed, and then it signs in again with its positions. */

@@ -35,6 +35,7 @@ final class Recording {
   void start(double from) {
     sampling.start("sampler", () -> sampler.run(from));
     sampling.start("open posts", crowd.posts()::sweep);
+    sampling.start("old connections", crowd::closeLingering);
   }
 
   /**

@@ -1,14 +1,13 @@
 package dev.troupe.tidewire.witness;
 
+import dev.troupe.tidewire.ledger.Stripes;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.HdrHistogram.Histogram;
-import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
 
 /** Latencies in microseconds, by {@link Series}. Threads seldom share a histogram. */
 public final class Latencies {
-  private static final int STRIPES = 16;
   private static final int DIGITS = 2;
   private static final long LONGEST = 600_000_000;
   private static final Series[] SERIES = Series.values();
@@ -56,11 +55,13 @@ public final class Latencies {
   /** The histograms that are not empty: by series, and by the number of a hot room's event. */
   public record Drained(Map<Series, Histogram> series, Map<Integer, Histogram> hotRooms) {}
 
-  /** The stripes of each series but {@link Series#HOT}, and then those of each hot room. */
-  private final AtomicReferenceArray<Recorder> recorders;
+  private final Stripes stripes = new Stripes();
+
+  /** For each stripe, one for each series but {@link Series#HOT}, and then for each hot room. */
+  private final @Nullable Histogram[][] histograms;
 
   Latencies(int hotRooms) {
-    recorders = new AtomicReferenceArray<>((SERIES.length + hotRooms) * STRIPES);
+    histograms = new Histogram[Stripes.COUNT][SERIES.length + hotRooms];
   }
 
   /** A histogram that these can be added to. */
@@ -78,29 +79,32 @@ public final class Latencies {
   }
 
   private void record(int row, long micros) {
-    int index = row * STRIPES + (int) Thread.currentThread().threadId() % STRIPES;
-    Recorder recorder = recorders.get(index);
-    if (recorder == null) {
-      recorders.compareAndSet(index, null, new Recorder(LONGEST, DIGITS));
-      recorder = recorders.get(index);
+    int stripe = stripes.takeAny();
+    Histogram histogram = histograms[stripe][row];
+    if (histogram == null) {
+      histogram = new Histogram(LONGEST, DIGITS);
+      histograms[stripe][row] = histogram;
     }
-    recorder.recordValue(Math.clamp(micros, 0, LONGEST));
+    histogram.recordValue(Math.clamp(micros, 0, LONGEST));
+    stripes.giveBack(stripe);
   }
 
   /** Takes all that was recorded since the last call. */
   public Drained drain() {
     Drained drained = new Drained(new TreeMap<>(), new TreeMap<>());
-    for (int index = 0; index < recorders.length(); index++) {
-      Recorder recorder = recorders.get(index);
-      Histogram recent = recorder == null ? null : recorder.getIntervalHistogram();
-      if (recent != null && recent.getTotalCount() > 0) {
-        int row = index / STRIPES;
-        Series series = row < SERIES.length ? SERIES[row] : Series.HOT;
-        drained.series.computeIfAbsent(series, _ -> histogram()).add(recent);
-        if (row >= SERIES.length) {
-          drained.hotRooms.computeIfAbsent(row - SERIES.length, _ -> histogram()).add(recent);
+    for (int stripe = 0; stripe < Stripes.COUNT; stripe++) {
+      stripes.take(stripe);
+      for (int row = 0; row < histograms[stripe].length; row++) {
+        if (histograms[stripe][row] instanceof Histogram recent && recent.getTotalCount() > 0) {
+          Series series = row < SERIES.length ? SERIES[row] : Series.HOT;
+          drained.series.computeIfAbsent(series, _ -> histogram()).add(recent);
+          if (row >= SERIES.length) {
+            drained.hotRooms.computeIfAbsent(row - SERIES.length, _ -> histogram()).add(recent);
+          }
+          recent.reset();
         }
       }
+      stripes.giveBack(stripe);
     }
     return drained;
   }

@@ -6,11 +6,11 @@ import static dev.troupe.tidewire.witness.Slots.WIDTH;
 import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry;
 import dev.troupe.topics.Position;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,7 +133,7 @@ public class Tally {
   public final synchronized void signedIn(int[] rooms) {
     for (int slot = slots.length - WIDTH; slot >= 0; slot -= WIDTH) {
       int known = room(slot);
-      if (IntStream.of(rooms).noneMatch(room -> room == known)) {
+      if (!IntArrayList.wrap(rooms).contains(known)) {
         left(known);
       }
     }
