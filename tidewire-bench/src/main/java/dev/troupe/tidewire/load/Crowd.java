@@ -7,13 +7,15 @@ import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.workload.World;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Crowd {
   private static final int SAVERS = 8;
+  private static final int SAVED_AT_ONCE = 256;
 
   /**
    * The session of a connection that was dropped lingers for so long, and gives its last answers.
@@ -207,19 +210,30 @@ final class Crowd {
     }
   }
 
-  /** From now on all that a client needs on its next node is saved there. */
-  void prepare(Departure leaving) {
+  /**
+   * From now on all that a client needs on its next node is saved there. The saving is spread over
+   * so many seconds, since in one burst it would take all cores and delay the node's posts.
+   */
+  void prepare(Departure leaving, double seconds) throws InterruptedException {
     departure = leaving;
     stage.witness().backUpTo(leaving);
     posts.saveTo(leaving);
-    // On a node whose cores are full, one thread does not get through a million clients in time.
-    try (var savers = new ForkJoinPool(SAVERS)) {
-      savers
-          .submit(
-              () ->
-                  rows().forEach(row -> in(Arrays.stream(row).parallel()).forEach(leaving::enrol)))
-          .join();
+    List<Stream<Recorder[]>> batches = new ArrayList<>();
+    for (Recorder[][] row : rows().toList()) {
+      for (int from = 0; from < row.length; from += SAVED_AT_ONCE) {
+        batches.add(Arrays.stream(row, from, Math.min(row.length, from + SAVED_AT_ONCE)));
+      }
     }
+    double began = stage.clock().seconds();
+    List<CompletableFuture<Void>> saved = new ArrayList<>();
+    // On a node whose cores are full, one thread does not get through a million clients in time.
+    try (ExecutorService savers = Executors.newFixedThreadPool(SAVERS)) {
+      for (Stream<Recorder[]> batch : batches) {
+        stage.clock().sleepUntil(began + seconds * saved.size() / batches.size());
+        saved.add(CompletableFuture.runAsync(() -> in(batch).forEach(leaving::enrol), savers));
+      }
+    }
+    saved.forEach(CompletableFuture::join);
     leaving.enrolledAll();
   }
 

@@ -89,7 +89,7 @@ final class Moves {
           "saving clients",
           () -> {
             stage.clock().sleepUntil(savingBegins(kill));
-            prepare();
+            prepare(lead() / 2);
           });
     }
   }
@@ -109,7 +109,7 @@ final class Moves {
   /** Clients go as the node sends them away. If it never does, they go when the fault ends. */
   private void leaveSickNode(Event.Degrade degrade) throws IOException, InterruptedException {
     stage.clock().sleepUntil(savingBegins(degrade));
-    Departure departure = prepare();
+    Departure departure = prepare(lead() / 2);
     RunClock.await(
         () -> stage.node().isResting() || stage.clock().seconds() >= degrade.until(), FOR_EVER);
     draining = true;
@@ -129,7 +129,7 @@ final class Moves {
       return;
     }
     draining = true;
-    Departure departure = prepare();
+    Departure departure = prepare(0);
     CompletableFuture<Void> drained = stage.node().drain();
     RunClock.await(() -> drained.isDone() || crowd.isEmpty(), Chat.TO_DISMISS_ALL.plus(TO_SEND));
     seeOff(departure);
@@ -152,10 +152,15 @@ final class Moves {
     return background;
   }
 
+  /** How many seconds before a fault the saving begins. */
+  private double lead() {
+    double toSave = stage.workload().usersPerNode() / USERS_A_SECOND;
+    return Math.max(toSave, sharesFolder ? LEAD : LEAD_TO_SEND);
+  }
+
   /** A node saves nothing while it is paused, and little while it catches up afterwards. */
   private double savingBegins(Fault fault) {
-    double toSave = stage.workload().usersPerNode() / USERS_A_SECOND;
-    double lead = Math.max(toSave, sharesFolder ? LEAD : LEAD_TO_SEND);
+    double lead = lead();
     double begins = fault.at() - lead;
     for (Event.Pause pause : stage.workload().events(Event.Pause.class).reversed()) {
       if (pause.nodes().contains(stage.index()) && pause.until() >= begins) {
@@ -165,14 +170,14 @@ final class Moves {
     return begins;
   }
 
-  private Departure prepare() throws IOException {
+  private Departure prepare(double seconds) throws IOException, InterruptedException {
     Departure departure = new Departure(stage, hosting, own);
     stage.ledger().writeThrough();
     for (var log : toSend(departure)) {
       background.start("sending clients", () -> courier.send(log.getKey(), log.getValue()));
     }
     double began = stage.clock().seconds();
-    crowd.prepare(departure);
+    crowd.prepare(departure, seconds);
     LOG.info(
         "All clients were saved in {} ms", Math.round((stage.clock().seconds() - began) * 1000));
     return departure;

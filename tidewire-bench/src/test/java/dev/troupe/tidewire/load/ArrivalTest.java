@@ -120,7 +120,7 @@ class ArrivalTest {
   @Test
   void aClientThatNeverReachedItsSecondNodeKeepsTheFirstOnesPositions() throws Exception {
     Crowd second = killTheFirstNodeAtOffsetFive();
-    second.prepare(new Departure(second.stage(), hosting, 1));
+    second.prepare(new Departure(second.stage(), hosting, 1), 0);
 
     assertThat(positionsOnTheThirdNode()).containsExactly(FIVE);
   }
@@ -142,7 +142,7 @@ class ArrivalTest {
     assertThat(reconnected.left()).contains(five);
 
     first.add(reconnected, List.of());
-    first.prepare(new Departure(first.stage(), hosting, 0));
+    first.prepare(new Departure(first.stage(), hosting, 0), 0);
     Crowd second = crowd(0);
     second.stopRecording();
     new Arrival(second, hosting, 0).run(new int[] {USER}, () -> false);
@@ -150,13 +150,13 @@ class ArrivalTest {
   }
 
   /** Returns the crowd of the second node, whose clients ignore their sessions. */
-  private Crowd killTheFirstNodeAtOffsetFive() throws IOException {
+  private Crowd killTheFirstNodeAtOffsetFive() throws IOException, InterruptedException {
     clock.set(Instant.now().minusSeconds(30), 0);
     Crowd first = crowd(1);
     var client = new Recorder(first, USER, 0);
     first.add(client, List.of());
     client.live(0, FIVE);
-    first.prepare(new Departure(first.stage(), hosting, 0));
+    first.prepare(new Departure(first.stage(), hosting, 0), 0);
     Crowd second = crowd(0);
     second.stopRecording();
     return second;
