@@ -249,6 +249,7 @@ final class BusyCarriers {
       var _ = LinuxThreads.cpuNanosOf(self);
       linked = LinuxThreads.isRunnable(self);
       new BusyCarriers(true).sort(true);
+      KeptCarriers.link();
     } catch (LinkageError | RuntimeException _) {
       // It is reported if there ever is a crowd.
     }

@@ -76,6 +76,10 @@ final class Carriers implements AutoCloseable {
     return starved;
   }
 
+  static boolean areAllTaken() {
+    return idle() == 0;
+  }
+
   /** Whether some virtual thread waits for a carrier. */
   static boolean isAnyAwaited() {
     return POOL.getQueuedVirtualThreadCount() > 0;

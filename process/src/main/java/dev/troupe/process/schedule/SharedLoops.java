@@ -19,13 +19,13 @@ final class SharedLoops {
   /** Busy workers leave the loops alone for so long, so that a packet carries several messages. */
   static final long BETWEEN_LOOKS_NANOS = 200_000;
 
+  /** After 127 calls the JVM makes classes for a stub, and a full heap would then end it. */
+  static final int REHEARSALS = 300;
+
   private static final long LATE_NANOS = 1_000_000;
   private static final long NEGLECTED_NANOS = 2 * LATE_NANOS;
 
   private static final class Support {
-    /** After 127 calls the JVM makes classes for a stub, and a full heap would then end it. */
-    private static final int REHEARSALS = 300;
-
     static final boolean IS_THERE = Libc.isAtHand() && rehearse();
 
     private static boolean rehearse() {
@@ -164,6 +164,7 @@ final class SharedLoops {
     if (Carriers.isAnyAwaited()) {
       scheduler.wakeWatchdog(); // It may be long until this worker has a carrier again.
       Thread.yield(); // The JVM's pool may be counting on this one.
+      worker.noteCarrier();
     }
     return poll(worker);
   }

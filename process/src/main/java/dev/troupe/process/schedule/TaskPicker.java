@@ -53,7 +53,7 @@ final class TaskPicker {
     return next != null ? next : takeAny();
   }
 
-  private void noteCarrierIfDue(long now) {
+  void noteCarrierIfDue(long now) {
     if (now - carrierNotedAt >= BETWEEN_NOTES_NANOS) {
       carrierNotedAt = now;
       worker.noteCarrier();

@@ -80,6 +80,7 @@ final class Watchdog {
         }
       } catch (Error broken) { // A full heap also shows as a class that could not be linked.
         scheduler.fail(broken);
+        scheduler.kept.forbid();
         LockSupport.parkNanos(this, DOZE_NANOS);
       }
     }
@@ -135,14 +136,19 @@ final class Watchdog {
       if (scheduler.unaccounted() > 0) {
         scheduler.slowTasks.startMore();
       }
-      int seated = scheduler.awake() + scheduler.loops.keptCarriers();
+      int seated = scheduler.awake() + scheduler.loops.keptCarriers() + scheduler.kept.count();
       boolean starved = carriers.adjust(scheduler.progress(), scheduler.unaccounted(), seated);
+      scheduler.kept.onLook(
+          !(starved && Carriers.areAllTaken())
+              && !BusyCarriers.isWatching()
+              && scheduler.failure() == null);
       quietTicks = worked || starved ? 0 : quietTicks + ticks;
       boolean hurries = shortOfCores ? hasFoundOneBlocked : amiss || starved || hasUnusualWork();
       hasFoundOneBlocked = false;
       looksUntilCalm = hurries ? LOOKS_UNTIL_CALM : Math.max(0, looksUntilCalm - 1);
       if (quietTicks >= QUIET_TICKS_BEFORE_REST) {
         scheduler.load.onRest();
+        scheduler.kept.forbid();
         quietTicks = rest() ? 0 : QUIET_TICKS_BEFORE_REST;
       }
     }

@@ -320,7 +320,7 @@ public final class Worker extends TaskThread {
   /** Wakes this worker, and says whether it was asleep. */
   boolean wake() {
     boolean woken = asleep && endSleep();
-    if (woken && !isCurrent() && !scheduler.loops.endWaitOf(this)) {
+    if (woken && !isCurrent() && !scheduler.loops.endWaitOf(this) && !scheduler.kept.release(slot)) {
       LockSupport.unpark(thread);
     }
     return woken;
@@ -413,8 +413,9 @@ public final class Worker extends TaskThread {
       Task next = picker.next(now);
       if (next == null) {
         sleep();
-        shares.startOver(System.nanoTime());
-        noteCarrier();
+        long wokenAt = System.nanoTime();
+        shares.startOver(wokenAt);
+        picker.noteCarrierIfDue(wokenAt);
       } else if (next.isSlow() || scheduler.suspects.take(next)) {
         scheduler.slowTasks.add(next);
       } else {
@@ -550,8 +551,9 @@ public final class Worker extends TaskThread {
         // Or one loop that always wants a round would hide the others' sockets.
         var _ = scheduler.loops.look(this, System.nanoTime());
         serveLoops();
-      } else if (!scheduler.loops.await(this)) {
+      } else if (!scheduler.loops.await(this) && !scheduler.kept.await(slot, this::isAsleep)) {
         LockSupport.park(this);
+        noteCarrier();
       }
       Thread.interrupted();
     }
