@@ -1,0 +1,94 @@
+# A post's way among thirty nodes
+
+**Problem.** Thirty machines were bound by CPU. Outside the store, a node's workers took 1.28 cores, the network's loop 0.52, names 0.20 and the machines' tunnel 1.26. The aims were 0.8, 0.3, 0.05 and 0.6. Only that for names was met.
+
+*Small runs* had four nodes of two cores with 3,500 posts a second each, on a shared virtual Xeon that was otherwise overloaded. Its speed drifts by over 5%, so their figures are frames of a sampled profile, or variants side by side as nodes of one cluster. Each ran once. Runs 7 and 8 are those [on thirty machines](where-the-time-goes.md). They were on different hosts, so their profiles are scaled to give the benchmark's own recorder the same time.
+
+## What a post sends
+
+Eight nodes at `d9cf6ba9` had a 32nd of their frames counted by caller. The text is 120 bytes.
+
+| | Frames a post | Bytes of each | Bytes a post | Now, by reading |
+| --- | --- | --- | --- | --- |
+| The request | 1.04 | 277 | 289 | The same, and a tenth of an answer if it is entrusted |
+| Commits, with those of memberships | 2.5 | 484 | 1,213 | The log's own matter |
+| Their answers | 2.5 | 49 | 120 | |
+| A frame to each relay | 2.9, and about 7 among thirty | 231 | 664 | 203 each |
+| The receipt | 0.87 | 30 | 26 | |
+| Look-ups | 0.26 | 72 | 19 | Almost none |
+| Presence, member lists, repair and probes | 0.9 | | 180 | |
+
+There was no credit or acknowledgement to remove: a stream acknowledges in a status of 61 bytes that opens each packet. Of a frame's 203 bytes, 159 are the post and 23 its key, which readers get.
+
+A regression over run 7's seconds gave the tunnel 5.4 ms for each MB, 58 µs for each packet, and 0.4 cores that follow neither. A packet also costs the JVM 33 µs. So 28 bytes less in each frame should gain 0.02 to 0.04 cores, and a beat of 10 ms in place of 5 about 0.27. The beat doubles only when cores are short, since it adds 10 ms to a post.
+
+**Not built: one frame for many rooms, and a receipt that rides on the delivery.** A packet is that frame already, and the two would save 5 and 30 bytes.
+
+## No look-up for a request
+
+A third of all posts were their node's first to that room. Each asked a replica and the holder, watched the process, and left a binding, which a move must recall and a death fires.
+
+| Option | |
+| --- | --- |
+| Ask the relay's node, and no replica | It saves one of the two questions, and none of the state |
+| Bind when the relay attaches | Half a million bindings and watches on each node, most never used |
+| The owner's node forwards what it cannot deliver | A later message could overtake it after a move |
+| **Entrust it: that node delivers at once, or returns it** | Until the answer, the request stays first in its sender's outbox, as during a look-up. So no promise changes |
+
+The owner's node finds the entity through a binding of its own, which it makes when the entity starts. A node looks a topic's entity up after 16 requests, when that has become cheaper.
+
+| Cores of a node | Names' thread | Searching, on other threads | Entrusting, beyond a send by a binding |
+| --- | --- | --- | --- |
+| Small runs, before; after | 0.039; 0.006 | 0.014; 0.001 | 0; 0.02 |
+| Run 7; run 8 | 0.21; 0.047 | 0.07; under 0.01 | 0; about 0.08 |
+
+It also spares those posts two round trips. A request to an entity that sleeps takes one more. Half of the new cost is the outbox, which was made for rare waits.
+
+## Frames in rounds
+
+A packet's frames now go to the workers 16 at a time, and a round reads one link of all their chains of references at once.
+
+**Wrong guess: that this would halve the relays' time.** From run 7 to run 8 they took 0.116 and 0.123 cores, and small runs showed no gain either. A frame touches about 25 cache lines in a microsecond, so its misses overlapped already. What was gained is in picking tasks, 0.067 to 0.053, with fewer look-ups too.
+
+## Packets
+
+A quarter of run 7's packets left off the beat, by the samples of `tcp_sendmsg`. Each of 29 streams left it every 3 s to measure its rate, and after each slow tick. Now that interval grows with the beat, and it takes three slow ticks. Sends off the beat fell from 0.024 cores to 0.002.
+
+From 15 streams on the beat, the loop reads its sockets five times a beat, and no longer for each packet. Small runs had a beat of 0.5 ms with a phase for each node, which gives the packets of thirty.
+
+| Side by side | The node without compilers, cores | The loop | Sleeping and waking |
+| --- | --- | --- | --- |
+| Workers serve the loop | 1.035 | 0.298 | 0.111 |
+| That, and names and state nap for 2 ms | 1.032 | 0.283 | 0.107 |
+| Naps, and the loop on its own thread, as on thirty | 1.067 | 0.299 | 0.123 |
+| **Naps, and rounds of 1 ms** | 0.990 | 0.218 | 0.091 |
+
+That flatters the rounds, since they also halved that node's sends. From run 7 to run 8 the loop fell from 0.51 to 0.45 cores with all of the above. The naps gain next to nothing at this size. They are kept for thirty, where waking those two threads took 0.06.
+
+## Waking a worker
+
+KEPT
+
+## Smaller steps
+
+| Step | Cores of a node among thirty |
+| --- | --- |
+| A revision outdates a 64th of a shard's copies, so fewer deliveries look up their user | 0.050 to 0.036, measured |
+| A light message carries its weight | 0.012 before; not measured after |
+| A topic looks for paused relays only if it has had one | 0.008 before; not measured after |
+| A key is two strings, and no record | 0.008 to encode before; not measured after |
+| A steady trickle of sign-ins wakes no second worker | 0.012 in the waker before; not measured after |
+
+The weight first took two more bytes. That failed `DoorTest`, in which a congested stream and the door's bound are within 2% of each other. It now rides in the header.
+
+## Admission and the heap
+
+**No further check was deleted.** The gateway decides by delay and the owner by bytes in flight. `Limit` lists the ten other causes of a refusal, and a node now logs which has applied. Two pace a topic by its readers, and the rest bound a queue or a table. We deleted the one that seemed redundant, for paused relays, and two tests of `OverloadTest` failed: `Pace` ignores a node that stands still, and must. The others have tests of their own, and were not tried.
+
+The heap's shares now sum to 98%, with each port for strangers counted once. For that, four tables got less, and a cache that lies outside the heap left the list. The application's own processes still come on top, so that sum prevents no full heap by itself.
+
+## What stands in the way
+
+- **The profile is flat.** Of run 8's 1.31 cores of workers, 0.13 are the benchmark's, about 0.25 sign-ins and joins, and 0.17 the JVM's pool. The rest is 55 µs for a post with 19.5 deliveries, in steps of under 0.03 cores. Each runs a few times in a row, on cold code and objects.
+- **A post's 60 ms on thirty machines are mostly its commit.** A stream's round trip was 13.6 ms. A commit took 15 ms at the quickest and 68 on average, by the bytes in flight. A bare echo's p99 was 14 to 28 ms, so those machines cannot show a p99 of 25.
+- **Threads wait beside idle cores** because a virtual core takes 35 to 50 µs to wake, or so we infer from the test above. Only fewer wake-ups help.
