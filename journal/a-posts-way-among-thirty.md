@@ -67,7 +67,16 @@ That flatters the rounds, since they also halved that node's sends. From run 7 t
 
 ## Waking a worker
 
-KEPT
+A worker is a virtual thread. In a bare test, waking one cost 44 to 80 µs of CPU, and waking a platform thread 15 to 20. The JVM's pool wakes further carriers, and scans its queues. So on a busy node the lower half of the workers sleep in `sem_wait`, which keeps their carriers. That ends as soon as any virtual thread lacks one.
+
+| Side by side, with three workers | The node without compilers, cores | The pool's own frames |
+| --- | --- | --- |
+| Workers serve the loop | 1.009 | 0.022 |
+| **The same, and they keep their carriers** | 0.998 | 0.009 |
+| The loop reads in rounds on its own thread | 1.023 | 0.055 |
+| **The same, and they keep their carriers** | 0.987 | 0.012 |
+
+Where workers serve the loop, the first sleeper had kept its carrier already.
 
 ## Smaller steps
 

@@ -35,7 +35,8 @@ record CompositeAttachment(List<Attachment> all) implements Attachment {
     if (held == removed) {
       return null;
     }
-    List<Attachment> rest = listOf(held).stream().filter(each -> each != removed).toList();
+    List<Attachment> rest = new ArrayList<>(listOf(held));
+    rest.removeIf(each -> each == removed);
     return switch (rest.size()) {
       case 0 -> null;
       case 1 -> rest.getFirst();

@@ -16,7 +16,7 @@ final class Carriers implements AutoCloseable {
       ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
 
   /** Workers never yield while they have work, so other virtual threads need some room. */
-  private static final int SPARE = 2;
+  static final int SPARE = 2;
 
   private static final int MAX_ADDED = 8192;
   private static final int MAX_REPLACED = 4096;

@@ -140,6 +140,7 @@ final class Watchdog {
       boolean starved = carriers.adjust(scheduler.progress(), scheduler.unaccounted(), seated);
       scheduler.kept.onLook(
           !(starved && Carriers.areAllTaken())
+              && scheduler.unaccounted() <= Carriers.SPARE
               && !BusyCarriers.isWatching()
               && scheduler.failure() == null);
       quietTicks = worked || starved ? 0 : quietTicks + ticks;

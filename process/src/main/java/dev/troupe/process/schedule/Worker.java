@@ -320,7 +320,10 @@ public final class Worker extends TaskThread {
   /** Wakes this worker, and says whether it was asleep. */
   boolean wake() {
     boolean woken = asleep && endSleep();
-    if (woken && !isCurrent() && !scheduler.loops.endWaitOf(this) && !scheduler.kept.release(slot)) {
+    if (woken
+        && !isCurrent()
+        && !scheduler.loops.endWaitOf(this)
+        && !scheduler.kept.release(slot)) {
       LockSupport.unpark(thread);
     }
     return woken;
