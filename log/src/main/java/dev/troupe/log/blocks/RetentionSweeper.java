@@ -37,6 +37,7 @@ public final class RetentionSweeper {
   private final Deque<Long> changes = new ArrayDeque<>();
 
   private boolean isStarted;
+  private long lookedAt;
 
   /**
    * {@code freeBeside} takes the bytes of the blocks and gives those that are left. It may block.
@@ -69,6 +70,7 @@ public final class RetentionSweeper {
   }
 
   private void look() {
+    lookedAt = host.nanoTime();
     long old = changes.size() < LOOKS_IN_THE_JOURNAL ? 0 : changes.element();
     store.submit(JobPriority.REPAIR, heads -> heads.tidy(old), this::onTidied, this::lookLater);
   }
@@ -100,10 +102,12 @@ public final class RetentionSweeper {
   private void onExpired(List<Result> results) {
     results.forEach(result -> onAmended.accept(result.amended()));
     disks.onOwnSpace(results.getLast().usedBytes(), results.getLast().freeBytes());
-    if (results.stream().anyMatch(Result::hasMore)) {
+    if (results.stream().noneMatch(Result::hasMore)) {
+      lookLater();
+    } else if (host.nanoTime() - lookedAt < BETWEEN_LOOKS.toNanos()) {
       expire();
     } else {
-      lookLater();
+      look(); // The journal must not wait for a long clean-up.
     }
   }
 }

@@ -5,7 +5,6 @@ import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.Detail;
 import dev.troupe.log.wire.Epoch;
-import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.log.wire.LogQuestion.Fetch;
 import dev.troupe.log.wire.LogReply.Fetched;
 import dev.troupe.log.wire.Mark;
@@ -14,11 +13,9 @@ import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +36,6 @@ public final class Blocks {
 
   private static final int REPAIR_BYTES = 128 << 10;
 
-  /** The milliseconds until it looks again at a block that a reader has yet to get. */
-  private static final long SOONEST_LOOK = 10_000;
-
-  private static final long LATEST_LOOK = 3_600_000;
-
   /**
    * What a name lacks.
    *
@@ -63,15 +55,10 @@ public final class Blocks {
   public record Listed(
       Bytes name, boolean hasChain, long filedThrough, boolean mayLack, boolean mayHaveDeleted) {}
 
-  /** A log's blocks up to an offset were written by this time, whatever their stamps say. */
-  private record StepBack(Epoch epoch, long after, long millis) {}
-
-  /** Remembered, since a busy log's newest block is always young. */
-  private final Map<Bytes, StepBack> stepsBack = new HashMap<>();
-
   private final Entries entries;
   private final Draft draft;
   private final Amender amender;
+  private final Pruner pruner;
   private final RunRows runs;
   private final Remains remains;
 
@@ -81,6 +68,7 @@ public final class Blocks {
     this.entries = entries;
     this.draft = draft;
     amender = new Amender(entries, this);
+    pruner = new Pruner(entries, draft, runs, remains);
   }
 
   public Amender amender() {
@@ -98,7 +86,7 @@ public final class Blocks {
     long shared = chain == null ? 0 : chain.epoch().sharedThrough(before.epoch());
     boolean hasChangedRows = shared < Math.max(slot.top, slot.whole);
     if (hasChangedRows) {
-      forgetAbove(slot, shared);
+      pruner.forgetAbove(slot, shared);
     }
     if (chain != null && before.newest().count() > 0) {
       hasChangedRows |= onReplaced(slot, before.newest(), chain);
@@ -135,7 +123,7 @@ public final class Blocks {
       return true;
     }
     if (!newest.hasRecords() && newest.end().equals(old.end())) {
-      setNewest(slot, chain, old); // Only another seat has deleted it so far.
+      slot.setNewest(chain, old); // Only another seat has deleted it so far.
     }
     return false;
   }
@@ -197,7 +185,7 @@ public final class Blocks {
       return;
     }
     if (chain.newest().count() > 0 && chain.newest().end().equals(block.end())) {
-      setNewest(slot, chain, block);
+      slot.setNewest(chain, block);
     } else {
       Amender.doubtAbove(slot, block.after());
       slot.floor = Math.min(slot.floor, block.after());
@@ -352,117 +340,21 @@ public final class Blocks {
       return true;
     }
     long floor = slot.floor;
-    boolean isDone = deleteWhile(slot, Discarding.DROPPED, block -> block.last() <= through);
+    boolean isDone = pruner.deleteWhile(slot, Discarding.DROPPED, block -> block.last() <= through);
     slot.whole = slot.floor = floor;
     entries.write(slot);
     return isDone;
   }
 
   void expire(LogSlot slot, Cutoff cutoff) {
-    if (!(slot.entry.head().chain() instanceof Chain chain)
-        || !amender.catchUp(slot, chain.upkeep())) {
-      return;
-    }
-    slot.notDueBefore = 0;
-    if (cutoff.covers(slot.name, chain, slot.oldestMillis, slot.oldestBytes)) {
-      deleteWhile(slot, Discarding.EXPIRED, block -> mayGo(slot, chain, block, cutoff));
-      stepsBack.computeIfPresent(slot.name, (_, step) -> step.after() > slot.floor ? step : null);
-      slot.whole = Math.max(slot.whole, slot.floor);
-      entries.write(slot);
-    }
-    Block newest = chain.newest();
-    if (slot.oldestMillis == LogSlot.NEVER
-        && newest.hasRecords()
-        && cutoff.covers(slot.name, chain, newest)) {
-      if (mayGo(slot, chain, newest, cutoff)) {
-        setNewest(slot, chain, newest.withRecords(Bytes.EMPTY));
-        remains.onRecordsLeft(Discarding.EXPIRED);
-      }
-      entries.write(slot);
+    if (slot.entry.head().chain() instanceof Chain chain && amender.catchUp(slot, chain.upkeep())) {
+      pruner.expire(slot, chain, cutoff);
     }
   }
 
-  /** If only its keys or its reader keep a block, the slot is looked at again later. */
-  private boolean mayGo(LogSlot slot, Chain chain, Block block, Cutoff cutoff) {
-    if (!cutoff.covers(slot.name, chain, block)) {
-      return false;
-    }
-    KeptLimits kept = cutoff.keptOf(slot.name, chain);
-    if (kept.keepsUnmarked(chain, block.last())) {
-      long now = Math.max(0, cutoff.millis());
-      slot.notDueBefore =
-          now + Math.clamp((now - block.timeMillis()) / 16, SOONEST_LOOK, LATEST_LOOK);
-      return false;
-    }
-    long keyMillis = kept.keyMillis();
-    if (keyMillis > 0 && block.timeMillis() + keyMillis > cutoff.millis() && block.hasKeys()) {
-      long writtenBy = writtenBy(slot.name, chain, block, keyMillis);
-      if (writtenBy + keyMillis > cutoff.millis()) {
-        boolean isAhead = cutoff.millis() != Cutoff.NO_TIME && writtenBy > cutoff.millis();
-        slot.notDueBefore = (isAhead ? cutoff.millis() : writtenBy) + LogSlot.withSlack(keyMillis);
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** A block that was stamped by a clock far ahead is no younger than one that follows it. */
-  private long writtenBy(Bytes name, Chain chain, Block block, long keyMillis) {
-    Block newest = chain.newest();
-    long millis = block.timeMillis();
-    if (stepsBack.get(name) instanceof StepBack step
-        && step.epoch().equals(chain.epoch())
-        && block.last() <= step.after()) {
-      millis = Math.min(millis, step.millis());
-    }
-    if (millis > newest.timeMillis() + keyMillis) {
-      millis = newest.timeMillis();
-      stepsBack.put(name, new StepBack(chain.epoch(), newest.after(), millis));
-    }
-    return millis;
-  }
-
-  /**
-   * Raises the floor over the oldest blocks that are not wanted, and deletes such strays and the
-   * runs below it. Returns whether it has got to the end of those.
-   */
-  private boolean deleteWhile(LogSlot slot, Discarding why, Predicate<Block> isUnwanted) {
-    slot.oldestMillis = slot.oldestBytes = LogSlot.NEVER;
-    Map<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
-    long enough = draft.bytesTouched() + EFFORT_BYTES;
-    slot.scanRuns(
-        draft,
-        runs,
-        slot.floor,
-        (key, row) -> {
-          boolean isTired = draft.bytesTouched() >= enough && !rows.isEmpty();
-          return raiseFloor(slot, runs.blocksOf(row, false), isTired ? _ -> false : isUnwanted)
-              && rows.put(key, row) == null;
-        });
-    boolean isDone = draft.bytesTouched() < enough || rows.isEmpty();
-    rows.keySet().forEach(slot::onRunChanging);
-    rows.forEach((key, row) -> runs.delete(key, row, why));
-    if (slot.oldestMillis == LogSlot.NEVER) {
-      List<Block> waiting = slot.takeRun();
-      var _ = raiseFloor(slot, waiting, isUnwanted);
-      waiting.stream().filter(it -> it.last() > slot.floor).forEach(slot::addToRun);
-    }
-    deleteStrays(slot, stray -> stray.last() <= slot.whole || isUnwanted.test(stray));
-    remains.onRecordsLeft(why);
-    return isDone;
-  }
-
-  /** Returns whether it has got above all of the run. */
-  private static boolean raiseFloor(LogSlot slot, List<Block> run, Predicate<Block> isUnwanted) {
-    for (Block block : run) {
-      if (block.last() > slot.floor && !isUnwanted.test(block)) {
-        slot.onKept(block);
-        return false;
-      }
-      slot.floor = Math.max(slot.floor, block.last());
-      slot.hasFirst = false;
-    }
-    return true;
+  void deleteNeedlessStrays(LogSlot slot) {
+    pruner.deleteStrays(slot, stray -> stray.last() <= slot.whole);
+    remains.onRecordsLeft(Discarding.ERASED);
   }
 
   /**
@@ -483,51 +375,6 @@ public final class Blocks {
     rows.forEach((key, row) -> runs.rewrite(key, row, within));
     slot.run = RunRows.plain(slot.takeRun().stream().map(within).toList());
     remains.onRecordsLeft(Discarding.ERASED);
-  }
-
-  void deleteNeedlessStrays(LogSlot slot) {
-    deleteStrays(slot, stray -> stray.last() <= slot.whole);
-    remains.onRecordsLeft(Discarding.ERASED);
-  }
-
-  private void deleteStrays(LogSlot slot, Predicate<Block> isUnwanted) {
-    List<Block> strays = new ArrayList<>();
-    slot.scan(
-        draft,
-        LogLayout.strayKey(slot.shard, slot.name, new Mark(0, 0)),
-        LogLayout.strayKey(slot.shard, slot.name, new Mark(Long.MAX_VALUE, 0)),
-        (_, row) -> strays.add(LogLayout.block(ByteBuffer.wrap(row))));
-    for (Block stray : strays) {
-      if (isUnwanted.test(stray)) {
-        draft.delete(LogLayout.strayKey(slot.shard, slot.name, stray.end()));
-      } else {
-        slot.onKept(stray);
-      }
-    }
-  }
-
-  /** The log has gone back to this offset, so what is filed above it is of another history. */
-  private void forgetAbove(LogSlot slot, long offset) {
-    slot.writeRun(runs);
-    Map<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
-    slot.scanRuns(draft, runs, offset, (key, row) -> rows.put(key, row) == null);
-    rows.keySet().forEach(slot::onRunChanging);
-    rows.forEach(
-        (key, row) -> {
-          if (offset > slot.floor && runs.blocksOf(row, false).getFirst().last() <= offset) {
-            runs.blocksOf(row, true).stream()
-                .filter(block -> block.last() > slot.floor && block.last() <= offset)
-                .forEach(slot::addToRun);
-          }
-          runs.delete(key, row, Discarding.DROPPED);
-        });
-    remains.onRecordsLeft(Discarding.DROPPED);
-    deleteStrays(slot, stray -> stray.last() > offset);
-    Amender.doubtAbove(slot, offset);
-    slot.hasFirst = false;
-    slot.floor = Math.min(slot.floor, offset);
-    slot.whole = Math.min(slot.whole, offset);
-    slot.top = Math.min(slot.top, offset);
   }
 
   /**
@@ -589,11 +436,5 @@ public final class Blocks {
 
   private static boolean isOf(LogSlot slot, Epoch epoch) {
     return slot.entry.head().chain() instanceof Chain chain && chain.epoch().equals(epoch);
-  }
-
-  private static void setNewest(LogSlot slot, Chain chain, Block newest) {
-    SeatEntry entry = slot.entry;
-    slot.entry =
-        new SeatEntry(entry.name(), entry.promise(), entry.head().with(chain.with(newest)));
   }
 }

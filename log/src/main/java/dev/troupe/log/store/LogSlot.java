@@ -188,6 +188,10 @@ final class LogSlot {
     return out.toArray();
   }
 
+  void setNewest(Chain chain, Block newest) {
+    entry = new SeatEntry(name, entry.promise(), entry.head().with(chain.with(newest)));
+  }
+
   /** Whether the run, which is not in a row yet, has the record after that offset. */
   boolean hasRunFrom(long after) {
     return run.position() > 0 && run.getLong(0) <= after && after < runLast;

@@ -114,6 +114,13 @@ final class RunRows {
     }
   }
 
+  /** Its blocks up to an offset have expired, and its last has not. */
+  void trim(byte[] key, byte[] stored, long through) {
+    List<Block> kept = blocksOf(stored, true).stream().filter(it -> it.last() > through).toList();
+    delete(key, stored, Discarding.EXPIRED);
+    add(key, plain(kept));
+  }
+
   void deleteIfPresent(byte[] key) {
     if (draft.get(key) instanceof byte[] stored) {
       delete(key, stored, Discarding.DROPPED);

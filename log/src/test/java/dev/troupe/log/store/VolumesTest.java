@@ -11,6 +11,7 @@ import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.Detail;
 import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.log.wire.LogQuestion.Fetch;
+import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.RocksStorage;
 import dev.troupe.state.disk.StorageException;
@@ -154,6 +155,30 @@ class VolumesTest {
     assertThat(filesWith(BRIEF, 3)).isEmpty();
     assertThat(filesWith(BRIEF, 50)).isEmpty();
     assertThat(read(LASTING)).isEqualTo(Histories.blocksThrough(LASTING, 500));
+  }
+
+  @Test
+  void soDoesTheBeginningOfARunWhoseEndIsKept() throws IOException {
+    for (long number = 1; number <= 50; number++) {
+      SeatEntry entry = Histories.entry(BRIEF, number);
+      Chain chain = requireNonNull(entry.head().chain());
+      Block it = chain.newest();
+      var stamped =
+          new Block(
+              it.after(), it.previous(), it.author(), 1, number <= 3 ? 0 : NOW, 0, it.records());
+      store
+          .heads()
+          .put(0, new SeatEntry(BRIEF, entry.promise(), entry.head().with(chain.with(stamped))));
+    }
+    post(LASTING, 500);
+    tidy(NOW);
+    var week = new KeptLimits(Duration.ofDays(7).toMillis(), KeptLimits.UNLIMITED);
+    entries().expiries().expireSome(new Cutoff(NOW, List.of(new Cutoff.Rule(BRIEF, week, true))));
+
+    tidy(NOW + Duration.ofDays(1).toMillis());
+
+    assertThat(filesWith(BRIEF, 3)).isEmpty();
+    assertThat(read(BRIEF)).hasSize(47);
   }
 
   @Test
