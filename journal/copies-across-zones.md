@@ -15,11 +15,21 @@ Five seats lie 2 + 2 + 1 in three zones, with one home in each. The *spread* of 
 | Never acknowledge a narrower set | Two dead seats, or one zone, would stop the group. The promise is that it works |
 | Also demand 2 + 2 while a zone is away | A fourth copy for a third of the shards, on survivors that are overloaded. The other two thirds cannot have it anyway |
 
-Six of the ten pairs of slow seats make a commit wait for the quicker of the two. It waits until one has *failed*: answered nothing or declined for 500 ms, or 3 s behind. A seat that declines once has not failed, or each new view would let narrow commits through. When a zone dies silently, commits so wait 500 ms where they waited 100. A hedge around the lone home costs two of the budget, together or not at all.
+Six of the ten pairs of slow seats make a commit wait for the quicker of the two. It waits until one has *failed*: answered nothing or declined for 500 ms, or 3 s behind. Silence does not count while most seats are silent, or a pause of all would let narrow commits through. A seat that declines once has not failed, or each new view would let narrow commits through. When a zone dies silently, commits so wait 500 ms where they waited 100. A hedge around the lone home costs two of the budget, together or not at all.
 
 A spare drops a block only when all three homes have it, and a seat is dropped only when the homes are whole. So a spread never shrinks, and an heir never counts for what it lacks.
 
-By itself, this rule saves the posts in each story of D1581, also at 4 ms a row and with both deaths at once.
+By itself, this rule saves the posts in each story of D1581, also at 4 ms a row and with both deaths at once. On real nodes, one run each:
+
+| Run | Posts gone before | After |
+| --- | --- | --- |
+| Thirty machines with a starved node, read back from the 19 survivors | 845 and 2,886 of about 70 million | 0 of 72 million, with this rule alone |
+| Nine nodes. One takes 8 s a sync from second 5, another dies at 20, and a zone at 30 | 181 of 43,875 | 0 of 42,916, on half the cores |
+| The same with the zone at 95 | 0 of 351,353 | 0 of 352,235 |
+
+The runs on nine nodes fail their audits on both builds, since groups that have lost three seats stop. With syncs of 1.5 s and the zone at 95, which is `shapes/zone-beside-a-slow-replica.json`, the old build passed.
+
+**What it costs.** A stalled lone home now costs two more requests for each commit, where it cost none once it was passed over. In the story of five slow disks, six seeds give 3.17 to 3.84 requests a commit, and the test's one seed is below its limit of 3.4. We guessed that all seats were being taken for stalled at once, and excused them while most are silent. That gave 3.33 to 3.55, and 3.16 to 3.61 if seats that are far behind were excused too, so neither was kept. The requests came from single seats that stalled.
 
 ## How a slow home catches up
 
@@ -33,12 +43,20 @@ Each absent seat gives a shard 16 times the places. That was not enough at 2 ms 
 
 A silent node keeps its seats for 45 s. That stays: a restart takes up to 28 s, and the wait now costs no post. It costs only that groups stop if a zone dies within it.
 
+## How soon an heir votes
+
+In the eighth run on thirty machines, about 1% of the shards lost their majority with the zone, 90 s after the first death. The heirs had begun at 45 s. Most needed 25 to 30 s, and a starved one had ended none of its merges after 45. A shard has about 20,000 names, so three sources made 120 pages in a row. Each took a few milliseconds of work and waited about 250 ms, in three queues that the spares' repairs kept full. The heirs of shared state had caught up after about 10 s.
+
+- **Pages double while they take under a second,** up to 4,096 names or 1 MiB, which makes about 20 of them. The writer still takes 512 names a job. In the simulator, an heir with 12,000 names and 300 ms for each message votes within 10 s, and did not before.
+- **A node that says it is sick is the last choice of its zone** for a seat. Its own seats stay.
+- Comparing with all sources at once was not built. A source's floor must be raised before the next source's entries are taken, or a swept name could come back.
+
 ## Telling of a loss
 
 Nobody can know that a disk which is away is lost, and to record a loss stops the shard. So a home that finds a gap on no seat in reach says so at once, in its log, in `status` and in a metric, and the record follows the operator's word. A commit whose three disks die before any other seat has heard of it leaves no gap. Then the group has lost its majority, which `status` shows.
 
 ## What stands in the way
 
-- An heir fetches a name at a time, and placement may choose a sick node as heir ([D1430](bugs/D1430-a-dead-nodes-seats-are-repaired-too-late.md)).
+- An heir fetches blocks a name at a time, and one that falls sick later is not replaced ([D1430](bugs/D1430-a-dead-nodes-seats-are-repaired-too-late.md)).
 - What a holder owes dies with it. The spares' offers then make gaps, as before.
 - After a restart of all survivors, three seats that are declared down still count as a loss, though the spread has kept everything. No seat knows whether a commit was narrow.

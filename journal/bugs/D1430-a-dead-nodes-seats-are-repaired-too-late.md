@@ -21,6 +21,8 @@
 
 **What has changed since.** [No post hangs on a repair](../copies-across-zones.md) unless two seats had failed when it was made. A slow home gets its commits late and in order, spares hand over in pages, and groups that have lost a seat go first. The story at 2 and 4 ms a row was lost because the urgent jobs stood in one queue behind the others. It is now kept, with 100 rooms where it had 400.
 
-**Why it is open.** Nobody has measured the time to replace a seat on thirty machines since. An heir still fetches a name at a time, and its merges took up to 35 s on the slowest node. Placement also knows nothing of sick nodes. On nine real nodes, one of which took 8 s a sync, some groups stopped when a zone died 75 s after a node, before and after these changes. That node had probably become their heir, which was not traced. No post was lost.
+An heir's merge now takes [a sixth of the round trips](../copies-across-zones.md#how-soon-an-heir-votes), and a sick node is not chosen as heir. On nine real nodes, one of which took 8 s a sync, groups had stopped when a zone died 75 s after a node.
 
-**Test.** `PassedOverStoriesTest` has the rules. None shows what is open.
+**Why it is open.** Nobody has yet seen the seats replaced within 75 s on thirty machines. An heir that is slow without saying so keeps its place.
+
+**Test.** `PassedOverStoriesTest`, `SteadyStoriesTest` and `ReplicaPlacementTest` have the rules. None shows what is open.

@@ -8,6 +8,6 @@
 
 **It came again in the seventh run,** with the homes' own line of repairs. 2,886 of 71.8 million posts were gone, from 1,817 rooms, all in shard 243. Its homes were 9, 17 and 22, and its first spare 12. The posts were made in seconds 0 to 60, while node 22 was starved. That node had 110,000 repairs waiting by second 20. It had its cores back from second 80, and both its lines stayed full until the zone died. The loss was again on record at the restart.
 
-**Fix.** A commit ends only on [disks that outlive a zone and one more node](../copies-across-zones.md). The spare of the slow home's zone stands in, or both spares if it has none. So safety no longer hangs on a repair. It still does for commits that were made while two seats had failed.
+**Fix.** A commit ends only on [disks that outlive a zone and one more node](../copies-across-zones.md). The spare of the slow home's zone stands in, or both spares if it has none. So safety no longer hangs on a repair. It still does for commits that were made while two seats had failed. The next run on thirty machines lost none of 72 million posts.
 
 **Test.** `SpreadJudgeTest` looks at the disks at each acknowledgement, under seeded faults, and `PassedOverStoriesTest` has the order of faults above. All four seeds and five stories failed before.

@@ -151,6 +151,7 @@ public final class AliasHandover implements Protocol<MembershipMessage> {
             0,
             false,
             false,
+            false,
             List.of(),
             evidence,
             predecessor,

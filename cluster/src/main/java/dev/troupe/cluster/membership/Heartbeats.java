@@ -101,17 +101,21 @@ final class Heartbeats {
     Map<String, Long> last = new HashMap<>();
     Map<String, Long> leases = new HashMap<>();
     Set<String> lost = new HashSet<>();
+    Set<String> sick = new HashSet<>();
     for (Member member : view.members().values()) {
       report(member.id()).ifPresent(report -> settled.put(member.name(), report.settled()));
       if (report(member.id()).orElse(lastWords.get(member.id())) instanceof Report word) {
         last.put(member.name(), word.settled());
         leases.put(member.name(), word.leasesSettled());
+        if (word.sick() || word.diskFailing()) {
+          sick.add(member.name());
+        }
       }
       if (silence(member.id()).compareTo(repairAfter) >= 0) {
         lost.add(member.name());
       }
     }
-    return new Conditions(settled, lost, declared(view), last, leases);
+    return new Conditions(settled, lost, declared(view), last, leases, sick);
   }
 
   /** The members that some node says an operator has given up on, unless they are heard from. */

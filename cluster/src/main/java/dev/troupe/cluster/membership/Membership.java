@@ -27,6 +27,7 @@ import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +83,7 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
 
   private Requests requests = Requests.NONE;
   private volatile boolean hasOldFolder;
+  private volatile BooleanSupplier isSick = () -> false;
   private boolean hasWholeDisk = true;
   private Optional<NodeId> lastStart = Optional.empty();
   private boolean loaded;
@@ -237,6 +239,11 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
   @Override
   public void renewSeats() {
     host.execute(() -> requests = requests.readmittingAfter(standing.published()));
+  }
+
+  /** While that holds, other nodes are preferred for a seat. It must be thread-safe and quick. */
+  public void reportSickWhile(BooleanSupplier condition) {
+    isSick = condition;
   }
 
   @Override
@@ -475,6 +482,7 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
         voting.epoch(),
         voting.isLeader(),
         isDiskFailing(),
+        isSick.getAsBoolean(),
         declarations.names(),
         evidence(),
         predecessor,

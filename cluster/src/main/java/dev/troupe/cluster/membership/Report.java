@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * @param settled the newest view that its protocols have finished acting on
  * @param leasesSettled the same for its leases alone
  * @param voting the epoch in which it votes, or 0
+ * @param sick whether its machine is too slow to take a seat soon
  * @param declared the nodes that an operator has told it are gone
  * @param evidence what it can show that earlier starts under its name have ended
  * @param predecessor the earlier start whose disk it has, if it knows of one
@@ -43,6 +44,7 @@ public record Report(
     long voting,
     boolean leading,
     boolean diskFailing,
+    boolean sick,
     List<String> declared,
     Evidence evidence,
     Optional<NodeId> predecessor,

@@ -15,13 +15,15 @@ import java.util.Set;
  * @param declared members that an operator says are gone for good, so no group waits for them
  * @param lastSettled the same as {@code settled}, with the last word of those who are silent now
  * @param leasesSettled the same for their leases alone
+ * @param sick members that say that their machines are slow or their disks fail
  */
 public record Conditions(
     Map<String, Long> settled,
     Set<String> lost,
     Set<String> declared,
     Map<String, Long> lastSettled,
-    Map<String, Long> leasesSettled) {
+    Map<String, Long> leasesSettled,
+    Set<String> sick) {
   /** Makes the collections immutable. */
   public Conditions {
     settled = Map.copyOf(settled);
@@ -29,11 +31,12 @@ public record Conditions(
     declared = Set.copyOf(declared);
     lastSettled = Map.copyOf(lastSettled);
     leasesSettled = Map.copyOf(leasesSettled);
+    sick = Set.copyOf(sick);
   }
 
-  /** Nothing is known of silent members. */
+  /** Nothing is known of silent members, and none is sick. */
   public Conditions(Map<String, Long> settled, Set<String> lost, Set<String> declared) {
-    this(settled, lost, declared, settled, settled);
+    this(settled, lost, declared, settled, settled, Set.of());
   }
 
   /** As if the last reports of silent members had only just arrived, unless those are gone. */

@@ -245,10 +245,14 @@ final class GroupSeats {
     return position < Group.HOMES ? 4 : node.staying ? 2 : 3;
   }
 
-  /** Orders candidates by fitness, zone, load, the zones of the other seats, and then luck. */
+  /**
+   * Orders candidates by fitness, zone, health, load, the zones of the other seats, and then luck.
+   * A sick heir would leave its group short of a vote for as long as its merge takes.
+   */
   private long cost(Seatholder node, int position) {
     long cost = node.live ? node.staying ? 0 : 1 : 2;
     cost = cost << 3 | crowding(node, position);
+    cost = cost << 1 | (node.sick ? 1 : 0);
     cost = cost << 20 | node.load(position);
     cost = cost << 3 | sharingZone(node, position, wanted);
     return cost << 24 | node.luck(shard);

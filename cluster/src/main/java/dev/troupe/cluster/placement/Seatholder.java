@@ -11,6 +11,7 @@ final class Seatholder {
   final boolean staying;
   final boolean gone;
   final boolean declared;
+  final boolean sick;
   private int homes;
   private int spares;
   private int asStandIn;
@@ -22,6 +23,7 @@ final class Seatholder {
     staying = conditions.isStaying(view, name);
     gone = conditions.isGone(name);
     declared = conditions.declared().contains(name);
+    sick = conditions.sick().contains(name);
   }
 
   /** Whether it is gone for its silence alone. */

@@ -120,6 +120,23 @@ class ReplicaPlacementTest {
     assertThat(rest(view, Set.of("n0"))).isEqualTo(view);
   }
 
+  /** D1430. */
+  @Test
+  void aSickNodeIsNobodysHeirAndKeepsItsOwnSeats() {
+    View view = cluster(9);
+    Set<String> lost = Set.of("n8");
+    Map<String, Long> settled = Conditions.allSettled(view, lost).settled();
+
+    View next = after(view, new Conditions(settled, lost, Set.of(), settled, settled, Set.of("n5")));
+
+    assertThat(next.groups()).noneMatch(group -> group.seats().contains("n8"));
+    for (int shard = 0; shard < view.groups().size(); shard++) {
+      assertThat(zonesOfHomes(next, next.group(shard))).isEqualTo(3);
+      assertThat(next.group(shard).homes().contains("n5"))
+          .isEqualTo(view.group(shard).homes().contains("n5"));
+    }
+  }
+
   @Test
   void aGroupWaitsUntilItsHomesHaveSettled() {
     View view = with(cluster(3), member(3));
@@ -200,13 +217,13 @@ class ReplicaPlacementTest {
     Map<String, Long> live = new HashMap<>(last);
     IntStream.range(0, 10).forEach(node -> live.remove("n" + 3 * node));
 
-    View next = after(view, new Conditions(live, lost, Set.of(), last, leases));
+    View next = after(view, new Conditions(live, lost, Set.of(), last, leases, Set.of()));
     assertThat(next.groups()).allMatch(group -> isMajority(live.keySet(), group));
     for (int shard = 0; shard < Shards.DEFAULT_COUNT; shard++) {
       assertThat(next.group(shard).places()).isEqualTo(view.group(shard).places());
       assertThat(next.roster(shard)).as("so no merge begins anew").isEqualTo(view.roster(shard));
     }
-    assertThat(after(view, new Conditions(live, lost, Set.of(), last, last)).groups())
+    assertThat(after(view, new Conditions(live, lost, Set.of(), last, last, Set.of())).groups())
         .as("unless the leases had yet to settle")
         .isEqualTo(view.groups());
   }

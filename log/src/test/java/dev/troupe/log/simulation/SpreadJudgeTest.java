@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,6 +58,28 @@ class SpreadJudgeTest extends RecordsStories {
     assertThat(besideAHome).isGreaterThan(20);
   }
 
+  /** No two of them have failed, since the others are no quicker. */
+  @Test
+  void alsoWhenAllDisksPauseAndGoOnOneByOne() {
+    cluster = new SimulatedCluster(simulation, SHARDS, ofSeconds(10), this::declare);
+    start(9);
+    Machine holder = cluster.machine(0);
+    List<HeldLog> logs = openAll(holder, IntStream.range(0, ROOMS).mapToObj(it -> "r" + it).toList());
+    onAcknowledged = (id, last) -> judge(holder, "room/" + id, last);
+
+    IntStream.range(0, 9).forEach(it -> cluster.machine(it).hangDisk(ofMillis(1_000 + 50 * it)));
+    logs.forEach(SpreadJudgeTest::append);
+    simulation.runFor(ofSeconds(3));
+
+    assertThat(judged).isEqualTo(ROOMS);
+    assertThat(narrow).isEmpty();
+  }
+
+  private static void append(HeldLog log) {
+    log.append(0, new byte[1], 0, 1);
+    log.release();
+  }
+
   private void slowDown(Machine machine, Random random) {
     link.starve(machine, ofMillis(random.nextInt(10, 60)));
   }
@@ -70,9 +93,7 @@ class SpreadJudgeTest extends RecordsStories {
       default -> slowDown(machine, random);
     }
     for (long end = simulation.now() + time.toNanos(); simulation.now() < end; ) {
-      HeldLog log = logs.get(random.nextInt(ROOMS));
-      log.append(0, new byte[1], 0, 1);
-      log.release();
+      append(logs.get(random.nextInt(ROOMS)));
       simulation.runFor(ofMillis(random.nextInt(150)));
     }
     if (!machine.isRunning()) {
