@@ -8,4 +8,4 @@ Nothing is lost, and each end is signalled. But overload should cost time and no
 
 **Why it is open.** It is not traced. One guess is that a commit which waits for room in memory, or behind a slow sealing, looks to its holder like one on a hung disk.
 
-**Test.** `OverloadStoriesTest#norDoesItIfTheirDisksAreAsSlowAsTheOthers` and `SteadyStoriesTest#norDoesItOnDisksThatAreHalfAsFast` have the first settings, and are marked.
+**Test.** `OverloadStoriesTest#norDoesItIfTheirDisksAreAsSlowAsTheOthers` and `SteadyStoriesTest#norDoesItOnDisksThatAreHalfAsFast` have the first settings. The first is marked. The second passes since [the choice of seats changed](../copies-across-zones.md), for its one seed. Why is not traced, and one variant of that change failed it again.

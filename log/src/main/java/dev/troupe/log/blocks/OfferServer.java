@@ -24,7 +24,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
- * Answers the {@link Handover}s of spares. Only a few pages of groups that have all their seats are
+ * Answers the {@link Handback}s of spares. Only a few pages of groups that have all their seats are
  * in the store's queue at a time, so the work of a group that has lost one waits behind little.
  */
 public final class OfferServer {

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.protocol.HedgeBudget;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.view.View;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.log.runtime.HeldLog;
@@ -97,7 +96,6 @@ class SteadyStoriesTest extends RecordsStories {
   }
 
   @Test
-  @KnownBug("D1670")
   void norDoesItOnDisksThatAreHalfAsFast() {
     silenceASeatBesideDisksOf(100_000);
   }

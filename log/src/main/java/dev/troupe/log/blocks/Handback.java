@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  * <p><b>Invariant:</b> it drops a block only if every home of one roster has said that it needs it
  * no more.
  */
-final class Handover {
+final class Handback {
   /** What one job reads, at about the most. */
   private static final int EFFORT_BYTES = 128 << 10;
 
@@ -55,7 +55,7 @@ final class Handover {
   private boolean isHeard = true;
   private boolean haveAllAnswered = true;
 
-  Handover(ShardWork work, Transfers transfers, List<Bytes> names, Done done) {
+  Handback(ShardWork work, Transfers transfers, List<Bytes> names, Done done) {
     this.work = work;
     this.transfers = transfers;
     this.names = names;

@@ -17,10 +17,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Gives a {@link Handover} to the names of which this node has blocks as a spare. It goes through a
+ * Gives a {@link Handback} to the names of which this node has blocks as a spare. It goes through a
  * shard's names in order, a page at a time.
  */
-final class Handovers {
+final class Handbacks {
   private static final int NAMES_A_PAGE = 64;
   private static final int SHARDS_AT_ONCE = 32;
 
@@ -41,7 +41,7 @@ final class Handovers {
   private boolean isRoundDue;
   private volatile int shardsLeft;
 
-  Handovers(Host<?> host, LogSeats seats, StorePipeline store, Questions questions) {
+  Handbacks(Host<?> host, LogSeats seats, StorePipeline store, Questions questions) {
     this.host = host;
     this.seats = seats;
     this.store = store;
@@ -143,7 +143,7 @@ final class Handovers {
     running++;
     shard.isRunning = true;
     boolean isLastOffer = from == shard.lastOffers;
-    Handover.Done done =
+    Handback.Done done =
         (untold, unfinished, isHeard) -> {
           running--;
           shard.isRunning = false;
@@ -158,7 +158,7 @@ final class Handovers {
         };
     Roster roster = seats.roster(shard.number);
     var work = new ShardWork(host, seats, store, questions, shard.number, roster);
-    new Handover(work, transfers, page, done).start();
+    new Handback(work, transfers, page, done).start();
   }
 
   private static final class Shard {
