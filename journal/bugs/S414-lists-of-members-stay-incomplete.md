@@ -26,7 +26,7 @@ Every running node has the same disk and gets the same messages in both. So a re
 
 **Changed.** `status` now lists this as a problem, with the id to give up, where it had only a general warning. The checker's rule was not changed.
 
-**Narrowed.** The second option is built (`MarkInMemory`). A store copies its mark to `/dev/shm` before it confirms a commit, with the start that vouches for it. If the next start finds that the folder has come as far, and the cluster knows the same start as the last, it vouches at once. So `kill -9`, the kernel's killer and a crash of the JVM leave no doubt. A power cut or a new pod still does, which is why this stays open. A snapshot that includes the machine's memory is not noticed, as it is not in a running node. A folder that is deleted after a crash leaves its file until the next boot.
+**Narrowed.** The second option is built (`MarkInMemory`). A store copies its mark to `/dev/shm` before it confirms a commit, with the start that vouches for it. If the next start finds that the folder has come as far, and the cluster knows the same start as the last, it vouches at once. So `kill -9`, the kernel's killer and a crash of the JVM leave no doubt. A power cut or a new pod still does, which is why this stays open. A snapshot that includes the machine's memory is not noticed, as it is not in a running node. A folder that is deleted after a crash leaves its file until the next node starts on that machine.
 
 The chat could do without an operator after a power cut too, since its lists can be made again from the users' records. That needs a read which says that only missing disks are in its way, and a `Backfill` for each such event. It was not built.
 

@@ -1,6 +1,6 @@
 package dev.troupe.state.disk;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class MarkInMemory {
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+  private static final String PREFIX = "troupe-mark-";
+  private static final int LONGEST_PATH = 4096;
   private static final int SEQUENCE = 0;
   private static final int INCARNATION = Long.BYTES;
   private static final int BYTES = 2 * Long.BYTES;
@@ -57,15 +60,17 @@ final class MarkInMemory {
   }
 
   /** Replaces whatever an earlier start has left. */
-  synchronized void open(String identity, long sequence) {
+  synchronized void open(Path directory, String identity, long sequence) {
     close();
+    byte[] place = directory.toAbsolutePath().toString().getBytes(UTF_8);
     Path file = fileOf(identity);
     var onlyOwner =
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
     try {
+      deleteOrphans();
       Files.deleteIfExists(file);
       try (var channel = FileChannel.open(file, Set.of(CREATE_NEW, READ, WRITE), onlyOwner)) {
-        channel.write(ByteBuffer.allocate(BYTES)); // A full file system fails here and not later.
+        channel.write(ByteBuffer.allocate(BYTES + place.length).put(BYTES, place));
         var memory = channel.map(FileChannel.MapMode.READ_WRITE, 0, BYTES, Arena.ofAuto());
         mapped = new Mapped(file, memory);
       }
@@ -99,13 +104,35 @@ final class MarkInMemory {
     mapped = null;
   }
 
+  /** Those of stores that have been deleted after a crash. Each ends with its store's path. */
+  private static void deleteOrphans() throws IOException {
+    try (var files = Files.newDirectoryStream(SHARED_MEMORY, PREFIX + "*")) {
+      for (Path file : files) {
+        try {
+          if (Files.isRegularFile(file, NOFOLLOW_LINKS) && isOrphan(file)) {
+            Files.delete(file);
+          }
+        } catch (IOException | InvalidPathException _) {
+          // It is another user's, or has just gone.
+        }
+      }
+    }
+  }
+
+  private static boolean isOrphan(Path file) throws IOException {
+    try (var in = Files.newInputStream(file, NOFOLLOW_LINKS)) {
+      in.skipNBytes(BYTES);
+      return Files.notExists(Path.of(new String(in.readNBytes(LONGEST_PATH), UTF_8)));
+    }
+  }
+
   private void put(int field, long value) {
     if (mapped != null) {
       mapped.memory().set(ValueLayout.JAVA_LONG, field, value);
     }
   }
 
-  private static Path fileOf(String identity) {
-    return SHARED_MEMORY.resolve("troupe-" + UUID.nameUUIDFromBytes(identity.getBytes(ISO_8859_1)));
+  static Path fileOf(String identity) {
+    return SHARED_MEMORY.resolve(PREFIX + UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)));
   }
 }

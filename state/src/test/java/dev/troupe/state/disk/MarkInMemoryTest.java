@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,6 +69,20 @@ class MarkInMemoryTest {
     var _ = storage.open();
 
     assertThat(RocksStorage.leftWholeBy(directory)).isEmpty();
+  }
+
+  @Test
+  void thatOfADeletedStoreGoesWhenAnotherOpens() {
+    String identity = UUID.randomUUID().toString();
+    new MarkInMemory().open(folder.resolve("deleted"), identity, 1);
+    storage.vouch(START);
+
+    var other = RocksStorage.markedOutside(folder.resolve("other"));
+    var _ = other.open();
+    other.close();
+
+    assertThat(MarkInMemory.fileOf(identity)).doesNotExist();
+    assertThat(RocksStorage.leftWholeBy(directory)).contains(START);
   }
 
   private void commit() {
