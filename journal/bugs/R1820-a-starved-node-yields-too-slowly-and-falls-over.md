@@ -8,6 +8,4 @@
 
 **Test.** `DrainPaceTest#theBusiestLeaveFirst`, `YieldingTest#itIsSlowerThanADrainUntilOneBegins` and `HealthTest#oneThatStallsAlthoughItHasYieldedRestsInItsPlaceUntilItIsWell`. They were written with the fix, and not run without it. No test starves a real node until it rests.
 
-**Measured** on four nodes of two cores, of which one had one core for 30 s: 34,447 posts were refused and 17,904 failed before, and none afterwards. The store changed in between too, so that is not this change's gain alone.
-
 **Cost.** "Busiest" goes by all that a process has ever handled, and not by its present rate.
