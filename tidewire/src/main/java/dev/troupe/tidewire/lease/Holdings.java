@@ -23,6 +23,10 @@ final class Holdings {
     line.add(new Waiter(askedBefore, isKnown));
   }
 
+  int shardCount() {
+    return byShard.size();
+  }
+
   boolean isEmpty() {
     return byShard.isEmpty();
   }

@@ -34,6 +34,9 @@ final class Lessee {
   /** The grants of one round share a count. */
   private static final Duration BEFORE_A_COUNT = Duration.ofMillis(10);
 
+  /** A crowd waits for that count, or each grant would have most shards reviewed. */
+  private static final int MOST_REVIEWED_AT_ONCE = 64;
+
   /** New users are named at once, but then each request buys so much time for the next to fill. */
   private static final long PAUSE_A_REQUEST = Duration.ofMillis(1).toNanos();
 
@@ -266,7 +269,7 @@ final class Lessee {
   }
 
   private void countSoon() {
-    if (!isReviewDue && !holdings.isEmpty()) {
+    if (!isReviewDue && !holdings.isEmpty() && holdings.shardCount() <= MOST_REVIEWED_AT_ONCE) {
       isReviewDue = true;
       self.pid().send(Due.REVIEW);
     }
