@@ -44,8 +44,8 @@ final class Symptoms {
   /** A post passes several such queues, and so cannot be answered in time. */
   private static final long STALLED = Duration.ofMillis(600).toNanos();
 
-  /** Of the last 32 looks. By then a node that yields has got rid of its busiest processes. */
-  private static final int STALLED_LOOKS = 20;
+  /** Of the last 16 looks. */
+  private static final int STALLED_LOOKS = 12;
 
   private final Host<?> host;
   private final Examination examination;
@@ -102,7 +102,8 @@ final class Symptoms {
 
   /** Whether it has long been too far behind to serve its clients, and still is. */
   boolean isStalled() {
-    return Integer.bitCount(stalledLooks) >= STALLED_LOOKS && isAcute(Ailment.STALLS);
+    return Integer.bitCount(stalledLooks & LAST_LOOKS_AT_CORES) >= STALLED_LOOKS
+        && isAcute(Ailment.STALLS);
   }
 
   /** The mean of the last few looks. */

@@ -218,11 +218,10 @@ class HealthTest implements Scenario {
     Patient starved = start(1, 5);
     patients.getLast().sync = SLOW;
     starved.wait = ofSeconds(1);
-    cluster.runFor(ofSeconds(18));
-    assertThat(starved.rests).isTrue();
+    cluster.runUntil(ofSeconds(12), () -> starved.rests);
     assertThat(starved.health.isResting()).isFalse();
 
-    cluster.runUntil(ofSeconds(6), starved.health::isResting);
+    cluster.runUntil(ofSeconds(4), starved.health::isResting);
     starved.wait = SLOW;
     cluster.runFor(ofSeconds(60));
     assertThat(starved.health.ailment()).isEqualTo(Ailment.STALLS);
