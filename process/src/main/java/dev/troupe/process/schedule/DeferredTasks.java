@@ -69,8 +69,8 @@ final class DeferredTasks {
     return signals.size.sum() + recovery.size.sum() >= BACKLOG;
   }
 
-  /** For the watchdog, in each tick. */
-  void onLook(long now) {
+  /** For the watchdog, in each tick. Returns whether a crowd waits, and is not yet starved. */
+  boolean onLook(long now) {
     boolean goesOn = now - backlogSeenAt < BETWEEN_BACKLOGS_NANOS;
     boolean isOfOneCrowd = now - backlogSeenAt < BETWEEN_CROWDS_NANOS;
     if (hasBacklog()) {
@@ -84,6 +84,7 @@ final class DeferredTasks {
     if (isPressing != (isStarved || (goesOn && now - backlogBegan > PRESSING_AFTER_NANOS))) {
       isPressing = !isPressing;
     }
+    return isOfOneCrowd && !isStarved;
   }
 
   /** How many times as long as live work these tasks get, on a slot that takes them. */

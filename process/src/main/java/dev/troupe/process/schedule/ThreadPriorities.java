@@ -1,6 +1,9 @@
 package dev.troupe.process.schedule;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,9 +23,20 @@ public final class ThreadPriorities {
    */
   private static final int COMPILERS_NICENESS = 1;
 
+  /** Such a thread gets little more than the time in which a core would be idle. */
+  private static final int NICEST = 19;
+
+  /** Until then a node may be behind for want of compiled code. */
+  private static final long COLD_FOR_NANOS = 30_000_000_000L;
+
   private static final int CORES_OF_A_LARGE_NODE = 8;
   private static final long SHORTEST_SLICE_NANOS = 100_000;
   private static final AtomicBoolean COMPILERS_LOWERED = new AtomicBoolean();
+
+  /** Null unless the compilers' niceness can be taken back to this. */
+  private static volatile @Nullable Usual usual;
+
+  private record Usual(int niceness, long since) {}
 
   private ThreadPriorities() {}
 
@@ -34,13 +48,42 @@ public final class ThreadPriorities {
     if (COMPILERS_LOWERED.compareAndSet(false, true)) {
       ifSupported(
           () -> {
-            var threads = new LinuxThreads();
             int niceness = LinuxThreads.niceness(LinuxThreads.idOfCaller()) + COMPILERS_NICENESS;
-            threads.ids().stream()
-                .filter(id -> threads.name(id).startsWith("C2 Compiler"))
-                .forEach(id -> LinuxThreads.setNiceness(id, niceness));
+            for (int id : idsOf("C2 Compiler")) {
+              LinuxThreads.setNiceness(id, niceness);
+              LinuxThreads.setNiceness(id, niceness - 1);
+              if (LinuxThreads.niceness(id) < niceness && niceness < NICEST) {
+                usual = new Usual(niceness, System.nanoTime());
+              }
+              LinuxThreads.setNiceness(id, niceness);
+            }
           });
     }
+  }
+
+  /**
+   * Leaves the optimising compiler only idle time, or gives it its share again. Most of what it
+   * compiles in the first seconds of a recovery is ready too late to pay for itself. It takes
+   * {@code CAP_SYS_NICE}, without which this could not be undone, and so does nothing.
+   */
+  static void setCompilersAside(boolean isAside, long now) {
+    if (usual instanceof Usual(int niceness, long since) && now - since >= COLD_FOR_NANOS) {
+      ifSupported(
+          () -> {
+            // One that was set aside may have started a thread of either compiler.
+            for (int id : idsOf(isAside ? "C2 Compiler" : "C[12] Compiler")) {
+              if (isAside || LinuxThreads.niceness(id) == NICEST) {
+                LinuxThreads.setNiceness(id, isAside ? NICEST : niceness);
+              }
+            }
+          });
+    }
+  }
+
+  private static List<Integer> idsOf(String namePattern) {
+    var threads = new LinuxThreads();
+    Pattern name = Pattern.compile(namePattern);
+    return threads.ids().stream().filter(id -> name.matcher(threads.name(id)).lookingAt()).toList();
   }
 
   /**

@@ -43,6 +43,7 @@ final class Watchdog {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   private final Scheduler scheduler;
+  private boolean areCompilersAside;
   private final Thread thread;
   private volatile boolean resting;
   private boolean hasFoundOneBlocked;
@@ -86,6 +87,13 @@ final class Watchdog {
     }
   }
 
+  private void watchRecovery(long now) {
+    if (scheduler.deferred.onLook(now) != areCompilersAside) {
+      areCompilersAside = !areCompilersAside;
+      ThreadPriorities.setCompilersAside(areCompilersAside, now);
+    }
+  }
+
   private void watch(Carriers carriers) {
     var slots = new SlotWatch[scheduler.slotCount()];
     Arrays.setAll(slots, _ -> new SlotWatch());
@@ -97,7 +105,7 @@ final class Watchdog {
       LockSupport.parkNanos(this, ticks * TICK_NANOS);
       refillSlots();
       boolean worked = scheduler.awake() > 0;
-      scheduler.deferred.onLook(System.nanoTime());
+      watchRecovery(System.nanoTime());
       scheduler.load.onLook(scheduler.awake(), ticks);
       boolean heldUp = false;
       boolean amiss = false;
@@ -152,6 +160,9 @@ final class Watchdog {
         scheduler.kept.forbid();
         quietTicks = rest() ? 0 : QUIET_TICKS_BEFORE_REST;
       }
+    }
+    if (areCompilersAside) {
+      ThreadPriorities.setCompilersAside(false, System.nanoTime());
     }
   }
 
