@@ -32,7 +32,7 @@ public enum WorkClass {
 
   /**
    * What a fault makes necessary. It runs on half of the workers, and is sure of half of their
-   * time, or of all the workers' once a crowd has waited for a second. After five seconds it gets
+   * time, or of all the workers' once a crowd has waited for a second. After six seconds it gets
    * three quarters. A crowd of it may wait for seconds, so give it no short timeouts.
    */
   RECOVERY(Rank.RECOVERY);

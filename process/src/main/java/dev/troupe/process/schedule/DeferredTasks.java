@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * get most of its time: a node is missed after 3 s, and its signals are promised within 5. Overdue
  * recovery gets from the lower slots only the time in which they would sleep, until it has had a
  * backlog for a second. The node is then short of CPU, and what live work loses by a larger share
- * it would lose anyway, for longer. So every slot gives it its share. After five seconds that grows
+ * it would lose anyway, for longer. So every slot gives it its share. After six seconds that grows
  * to three quarters, since live work alone would then fill the node.
  *
  * <p>A process is in each queue at most once, which bounds them.
@@ -27,7 +27,7 @@ final class DeferredTasks {
   private static final long PRESSING_AFTER_NANOS = 1_000_000_000;
   private static final long BETWEEN_BACKLOGS_NANOS = 200_000_000;
 
-  private static final long STARVED_AFTER_NANOS = 5_000_000_000L;
+  private static final long STARVED_AFTER_NANOS = 6_000_000_000L;
 
   /** A crowd that is let in by slices leaves shorter gaps. */
   private static final long BETWEEN_CROWDS_NANOS = 1_000_000_000;

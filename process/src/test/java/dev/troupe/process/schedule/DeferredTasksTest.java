@@ -108,23 +108,23 @@ class DeferredTasksTest {
   }
 
   @Test
-  void aBacklogThatHasLastedFiveSecondsGetsThreeTimesAsLongAsLiveWork() {
+  void aBacklogThatHasLastedSixSecondsGetsThreeTimesAsLongAsLiveWork() {
     var deferred = new DeferredTasks(4);
     for (int i = 0; i < 600; i++) {
       deferred.addRecovery(_ -> {});
     }
     long began = System.nanoTime();
 
-    look(deferred, began, 0, 5000);
+    look(deferred, began, 0, 6000);
     assertThat(deferred.timesLive()).isOne();
-    look(deferred, began, 5000, 5200);
+    look(deferred, began, 6000, 6200);
     assertThat(deferred.timesLive()).isEqualTo(3);
     for (int i = 0; i < 500; i++) {
       assertThat(deferred.poll(0)).isNotNull();
     }
-    look(deferred, began, 5200, 5900);
+    look(deferred, began, 6200, 6900);
     assertThat(deferred.timesLive()).as("a short gap does not end it").isEqualTo(3);
-    look(deferred, began, 5900, 6300);
+    look(deferred, began, 6900, 7300);
 
     assertThat(deferred.timesLive()).isOne();
   }

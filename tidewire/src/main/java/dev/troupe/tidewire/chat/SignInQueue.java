@@ -17,11 +17,17 @@ import java.util.function.Supplier;
  * Lets a crowd of clients sign in as fast as the workers have time for it. Otherwise each step of a
  * sign-in waits behind the whole crowd's, and so do the clients that only wait for their rooms.
  *
- * <p>It begins a slice, and queues the next as recovery, behind the turns that wait by then. So it
- * keeps the workers' queue short, and does not care how long a read takes. Thread-safe.
+ * <p>It begins a slice, and the next waits first behind the recovery that is queued by then, and
+ * then behind the live work. So the crowd slows down as soon as posts wait, and does not care how
+ * long a read takes. On a node that live work alone fills, the slices grow with time. Thread-safe.
  */
 final class SignInQueue {
   private static final int SLICE = 512;
+
+  /** A slice doubles once a crowd has lasted so long, and again after as long. */
+  private static final Duration BETWEEN_DOUBLINGS = Duration.ofSeconds(4);
+
+  private static final int MOST_DOUBLINGS = 2;
 
   /** More are not open at once, however slow their reads are. */
   static final int MOST_OPEN = 32_768;
@@ -102,11 +108,11 @@ final class SignInQueue {
   /** It begins the sign-ins that have waited, since what a session begins would end with it. */
   private final class Usher implements Behavior<Call> {
     private boolean isDue;
+    private int ticksOfTheCrowd;
 
     @Override
     public void onStart(Context<Call> self) {
-      self.setUrgent(
-          true); // Each slice has waited as recovery, and must not wait as live work too.
+      self.setUrgent(true); // Each slice has had its wait.
       self.sendEvery(HALF_LIFE, Call.TICK);
     }
 
@@ -114,9 +120,12 @@ final class SignInQueue {
     public void onMessage(Context<Call> self, Call call) {
       if (call == Call.TICK) {
         onTick();
+        ticksOfTheCrowd = crowdedTicks > 0 ? ticksOfTheCrowd + 1 : 0;
       } else if (call == Call.NEXT_SLICE) {
         isDue = false;
-        for (int i = 0; i < SLICE && waiting.poll() instanceof Runnable next; i++) {
+        long doublings = ticksOfTheCrowd / BETWEEN_DOUBLINGS.dividedBy(HALF_LIFE);
+        int slice = Math.min(SLICE << Math.min(MOST_DOUBLINGS, doublings), MOST_OPEN - open.get());
+        for (int i = 0; i < slice && waiting.poll() instanceof Runnable next; i++) {
           open.incrementAndGet();
           WorkClass.RECOVERY.run(next);
         }
@@ -128,15 +137,20 @@ final class SignInQueue {
     }
   }
 
-  /** It stands in the workers' queue. A message to the usher itself would be taken at once. */
+  /**
+   * It stands in the workers' queues. Its start is recovery, and its timer waits with all that
+   * comes from the network. A message to the usher itself would be taken at once.
+   */
   private record Placeholder(Pid<Call> usher) implements Behavior<Call> {
     @Override
     public void onStart(Context<Call> self) {
-      WorkClass.LIVE.run(() -> usher.send(Call.NEXT_SLICE));
-      self.stop();
+      self.sendAfter(Duration.ofNanos(1), Call.NEXT_SLICE);
     }
 
     @Override
-    public void onMessage(Context<Call> self, Call call) {}
+    public void onMessage(Context<Call> self, Call call) {
+      usher.send(call);
+      self.stop();
+    }
   }
 }
