@@ -266,7 +266,7 @@ onSubmit("#composer", (text, input) => {
   post(editing?.room ?? chosen(), text, editing?.number);
   edit(null);
 });
-find("#composer input").onkeydown = ({key}) => key === "Escape" && edit(null);
+find("#composer input").addEventListener("keydown", ({key}) => key === "Escape" && edit(null));
 onSubmit("#join", (text, input) => {
   const name = asName(text).replace(/^#(?=.)/, "");
   input.value = "";
