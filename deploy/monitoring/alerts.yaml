@@ -55,6 +55,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The node will soon refuse posts. Give it more disk or log-disk-mb, keep less, or add nodes."}
+      - alert: TroupeUpgradeUnfinished
+        expr: troupe_upgrade_pending == 1
+        for: 7d
+        labels: {severity: warning}
+        annotations: {summary: "The cluster still speaks the last release's version. Run troupe finalize before the next upgrade."}
       - alert: TroupeLogUnread
         expr: troupe_console_blocked == 1
         for: 1m

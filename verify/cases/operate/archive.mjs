@@ -2,7 +2,7 @@
 // posts are deleted just as their copies arrive. It must then equal the history of every room that `list` names, and no old post may be pushed again.
 import fs from "node:fs";
 import http from "node:http";
-import {DIR, cluster, each, history, log, must, post, range, sleep, stop, troupe, until, verdict} from "../clients/rig.mjs";
+import {DIR, cluster, each, history, log, must, range, sleep, stop, troupe, until, verdict} from "../clients/rig.mjs";
 
 const ROOMS = 300, POSTS = 6000, archive = new Map(), pushed = [];
 let onBatch = () => {};
@@ -20,6 +20,7 @@ http.createServer(async (request, response) => {
 }).listen(9000, "127.0.0.1");
 fs.writeFileSync(`${DIR}/tidewire.webhook-secret`, "a-webhook-secret-for-this-test-only-0123456789", {mode: 0o600});
 await cluster(5, ["--webhook", "http://127.0.0.1:9000/", "--webhook-types", "export,missed"], "repair-after-s=10");
+const post = (room, text, i) => must(i, "POST", `/rooms/${room}/posts`, {author: "ci", text, key: text.slice(0, 12)});
 const admin = (...words) => troupe(...words, "-c", "c/n1/troupe.properties");
 
 // A few rooms have most of the posts.

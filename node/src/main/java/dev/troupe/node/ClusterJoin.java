@@ -11,6 +11,7 @@ import dev.troupe.cluster.membership.NodeLocation;
 import dev.troupe.cluster.membership.Platform;
 import dev.troupe.cluster.membership.SettledViews;
 import dev.troupe.cluster.protocol.Hosts;
+import dev.troupe.cluster.view.Versions;
 import dev.troupe.cluster.view.View;
 import dev.troupe.node.metrics.ClusterEvents;
 import dev.troupe.node.settings.Settings;
@@ -133,6 +134,14 @@ final class ClusterJoin {
   }
 
   private void onView(View newer) {
+    if (newer.version() == Versions.NEWEST) {
+      try {
+        folder.upgrade.onFinalized();
+      } catch (IOException failure) {
+        lifetime.fail("its data folder cannot be upgraded", failure);
+        return;
+      }
+    }
     hosts.publish(newer);
     ClusterEvents.record(newer);
     if (view == null) {

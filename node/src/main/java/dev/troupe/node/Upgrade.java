@@ -25,10 +25,18 @@ import org.slf4j.LoggerFactory;
  * stays closed, and a conversion goes to a copy. The commit comes just before the first new view is
  * saved, which shows that this node has a cluster that speaks its version. It is one atomic write
  * of the format's number, and whatever a crash leaves undone after that, the next start does.
+ *
+ * <p>That is for a stop of all nodes. A folder of the last release opens at once, and keeps its
+ * format {@linkplain #onFinalized until the upgrade is finalized}.
  */
 final class Upgrade implements AutoCloseable {
   /** Raise this with any change after which an earlier build would misread a folder. */
   static final int FORMAT = 11;
+
+  /**
+   * That of the last release, which a folder keeps for as long as its cluster speaks its version.
+   */
+  static final int FORMAT_UNTIL_FINALIZED = 11;
 
   /** The last format that came with a conversion of the store. */
   private static final int STORE_FORMAT = 7;
@@ -46,19 +54,42 @@ final class Upgrade implements AutoCloseable {
 
   private final Disk disk;
   private final Path store;
+  private final int oldestWritten;
+  private final int newest;
+  private int marked;
   private volatile boolean isPending;
   private boolean isMarked;
   private boolean isClosed;
 
   /** {@code disk} is the data folder. */
   Upgrade(Disk disk, Path store) {
+    this(disk, store, FORMAT_UNTIL_FINALIZED, FORMAT);
+  }
+
+  Upgrade(Disk disk, Path store, int oldestWritten, int newest) {
+    this.oldestWritten = oldestWritten;
+    this.newest = newest;
     this.disk = disk;
     this.store = store;
   }
 
-  /** Gives a folder the current format. */
+  /** Gives a folder the oldest format that this release writes. */
   void mark() throws IOException {
-    disk.write(FILE, Integer.toString(FORMAT).getBytes(StandardCharsets.UTF_8));
+    mark(oldestWritten);
+  }
+
+  private void mark(int format) throws IOException {
+    disk.write(FILE, Integer.toString(format).getBytes(StandardCharsets.UTF_8));
+    marked = format;
+  }
+
+  /** The cluster speaks this release's version. Call it before anything acts on that. */
+  synchronized void onFinalized() throws IOException {
+    if (marked < newest) {
+      commit();
+      mark(newest);
+      LOG.info("The data folder now has format {}, which earlier builds refuse", newest);
+    }
   }
 
   /** Does all that can fail and can be undone. If it throws, the folder is as it was. */
@@ -66,12 +97,13 @@ final class Upgrade implements AutoCloseable {
     String found =
         disk.read(FILE).map(it -> new String(it, StandardCharsets.UTF_8)).orElse(UNMARKED);
     int format = found.matches("\\d{1,9}") ? Integer.parseInt(found) : 0;
-    if (format < OLDEST_FORMAT || format > FORMAT) {
+    if (format < OLDEST_FORMAT || format > newest) {
       throw new IOException(
           "the data folder %s is in format %s, and this Troupe reads only %d to %d; run the version that wrote it"
-              .formatted(store.getParent(), found, OLDEST_FORMAT, FORMAT));
+              .formatted(store.getParent(), found, OLDEST_FORMAT, newest));
     }
-    isPending = format < FORMAT;
+    marked = format;
+    isPending = format < oldestWritten;
     if (format >= STORE_FORMAT) {
       isMarked = true;
       swapStores();
@@ -152,7 +184,7 @@ final class Upgrade implements AutoCloseable {
     mark();
     swapStores();
     isPending = false;
-    LOG.info("The data folder now has format {}, which earlier builds refuse", FORMAT);
+    LOG.info("The data folder now has format {}, which earlier builds refuse", oldestWritten);
   }
 
   @Override

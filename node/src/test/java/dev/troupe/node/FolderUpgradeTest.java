@@ -34,6 +34,26 @@ class FolderUpgradeTest {
   private final int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
 
   @Test
+  void aFolderOfTheLastReleaseOpensAtOnceAndKeepsItsFormatUntilTheUpgradeIsFinalized()
+      throws IOException {
+    var disk = new FileDisk(folder);
+    Path store = folder.resolve("state");
+    new Upgrade(disk, store, 20, 21).mark();
+    try (var next = new Upgrade(disk, store, 20, 21)) {
+      next.prepare(new Codec(), Optional.empty());
+      assertThat(next.isDone()).isTrue();
+      next.commit();
+      new Upgrade(disk, store, 20, 20).prepare(new Codec(), Optional.empty());
+
+      next.onFinalized();
+    }
+
+    assertThatThrownBy(
+            () -> new Upgrade(disk, store, 20, 20).prepare(new Codec(), Optional.empty()))
+        .hasMessageContaining("is in format 21");
+  }
+
+  @Test
   void aFolderThatShowsNoEncodingIsRefusedUnchanged() throws IOException {
     OldFolders.unpack("aaeeff05", folder);
 

@@ -2,6 +2,7 @@ package dev.troupe.cluster.membership;
 
 import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.view.Versions;
 
 /**
  * The two agreements that a node holds. The <i>known</i> one is the newest that it has come across,
@@ -12,12 +13,15 @@ final class Agreements {
   private final AgreementStore agreementStore;
   private final Runnable onChange;
   private final Host<?> host;
+  private final Versions versions;
+  private int spoken;
   private boolean bound;
   private Agreement known = Agreement.NONE;
   private Agreement released = Agreement.NONE;
 
   /** Calls {@code onChange} as a later step, whenever more is known, released or saved. */
-  Agreements(Host<?> host, Disk disk, Runnable onChange) {
+  Agreements(Host<?> host, Disk disk, Versions versions, Runnable onChange) {
+    this.versions = versions;
     this.host = host;
     this.onChange = () -> host.execute(onChange);
     agreementStore = new AgreementStore(host, disk, this::changed);
@@ -93,6 +97,13 @@ final class Agreements {
   }
 
   private void bindStreams() {
+    // After a stop of all nodes it may be one that no node speaks any more.
+    if (known.exists()
+        && known.view().version() != spoken
+        && versions.include(known.view().version())) {
+      spoken = known.view().version();
+      host.speak(spoken);
+    }
     if (!bound && cluster() != 0) {
       bound = true;
       host.bindTo(cluster());

@@ -157,7 +157,8 @@ public final class AliasHandover implements Protocol<MembershipMessage> {
             predecessor,
             pulses.own(),
             handover.custody(),
-            Report.Requests.NONE);
+            Report.Requests.NONE,
+            0);
     released
         .keepers()
         .forEach(

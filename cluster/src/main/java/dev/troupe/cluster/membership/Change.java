@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
  * the whole agreement, so one format serves the log, the network and the disk.
  */
 public record Change(Bytes bytes) {
-  private static final byte FORMAT = 9;
+  private static final byte FORMAT = 10;
 
   // A disk may still have a view in any earlier format. These are the first to have each part.
   private static final byte WITH_LOCATIONS = 2;
@@ -43,6 +43,7 @@ public record Change(Bytes bytes) {
   private static final byte WITH_LIMITS = 7;
   private static final byte WITH_FORMER_HOMES = 8;
   private static final byte WITH_VACANCIES = 9;
+  private static final byte WITH_VERSION = 10;
 
   private interface Writer<T> {
     void write(T element) throws IOException;
@@ -77,6 +78,7 @@ public record Change(Bytes bytes) {
       writeHorizon(out, next.view().horizon());
       writeLoss(out, next.view().loss());
       writeLogs(out, base.view().logs(), next.view().logs());
+      out.writeInt(next.view().version());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -118,7 +120,7 @@ public record Change(Bytes bytes) {
       List<NodeId> removed = format < WITH_REMOVED ? List.of() : readAll(in, () -> readId(in));
       List<Group> groups =
           readGroups(in, base.view().groups(), List.copyOf(members.keySet()), format);
-      var view = new View(number, members, leaving, declared, unconfirmed, groups);
+      var view = new View(number, members, leaving, declared, unconfirmed, groups).speaking(0);
       if (format >= WITH_HORIZON) {
         Map<String, Long> admitted = readNumbers(in, base.view().admitted());
         admitted.keySet().retainAll(members.keySet());
@@ -133,7 +135,8 @@ public record Change(Bytes bytes) {
                 admitted,
                 readHorizon(in),
                 readLoss(in),
-                readLogs(in, base.view().logs(), format));
+                readLogs(in, base.view().logs(), format),
+                format < WITH_VERSION ? 0 : in.readInt());
       }
       return new Agreement(cluster, epoch, voters, outgoing, view, locations, removed);
     } catch (IOException e) {

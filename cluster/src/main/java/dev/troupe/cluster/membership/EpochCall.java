@@ -30,7 +30,7 @@ final class EpochCall {
   private final Host<?> host;
   private final ConnectedPeers peers;
   private final Quorum quorum;
-  private final int shards;
+  private final MembershipSettings settings;
   private final long number;
   private final long id;
   private final long startedAt;
@@ -42,11 +42,12 @@ final class EpochCall {
   private long convenedAt;
   private @Nullable Agreement proposal;
 
-  EpochCall(Host<?> host, ConnectedPeers peers, Quorum quorum, int shards, long number) {
+  EpochCall(
+      Host<?> host, ConnectedPeers peers, Quorum quorum, MembershipSettings settings, long number) {
     this.host = host;
     this.peers = peers;
     this.quorum = quorum;
-    this.shards = shards;
+    this.settings = settings;
     this.number = number;
     id = host.random().nextLong();
     startedAt = host.nanoTime();
@@ -120,7 +121,9 @@ final class EpochCall {
 
   /** It is written as a seal, so that a second view follows at once and binds the nodes to it. */
   private Agreement found() {
-    View view = ReplicaPlacement.first(promised.values(), shards);
+    View view =
+        ReplicaPlacement.first(promised.values(), settings.shards())
+            .speaking(settings.versions().newest());
     List<NodeId> voters = VoterSelection.first(view, host.self().id());
     return new Agreement(
         host.random().nextLong() | 1, view.number(), voters, voters, view, Map.of(), List.of());
@@ -136,7 +139,9 @@ final class EpochCall {
     var replacements = new Replacements(base, number);
     shown.forEach(replacements::admit);
     Map<String, Long> unconfirmed = replacements.among(members.keySet());
-    View view = old.followedBy(number, members, leaving, Set.of(), unconfirmed, old.groups());
+    View view =
+        old.followedBy(number, members, leaving, Set.of(), unconfirmed, old.groups())
+            .speaking(Math.max(old.version(), settings.versions().oldest()));
     List<NodeId> removed = Removals.afterRestart(base, view, shown);
     return new Agreement(
         base.cluster(), number, survivors(base), List.of(), view, base.locations(), removed);

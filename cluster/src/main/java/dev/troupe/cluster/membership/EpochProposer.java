@@ -137,7 +137,7 @@ final class EpochProposer {
     if (host.nanoTime() - notBefore >= Math.max(0, turn()) * BETWEEN_TURNS) {
       long number = ViewNumbers.afterRestart(agreements.known().number(), clock.instant());
       highestBallot = Math.max(number, highestBallot + 1);
-      call = new EpochCall(host, peers, quorum(), settings.shards(), highestBallot);
+      call = new EpochCall(host, peers, quorum(), settings, highestBallot);
     }
   }
 

@@ -55,6 +55,12 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
   public static final String NAME = "membership";
 
   private static final Duration CONFIRMED_FOR = Duration.ofMinutes(5);
+
+  /**
+   * An order that has come to nothing must not take effect later, when a silent member is removed.
+   */
+  private static final Duration FINALIZE_WITHIN = Duration.ofSeconds(10);
+
   private static final int TICKS_BETWEEN_CALLS_ON_SEEDS = 40;
 
   private final Host<MembershipMessage> host;
@@ -76,6 +82,7 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
   private final Platform platform;
   private final Handover handover;
   private long confirmedAt;
+  private long finalizeUntil;
   private Optional<NodeId> predecessor = Optional.empty();
 
   /** The start whose very folder an operator says that this is. */
@@ -125,12 +132,13 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
     this.platform = platform;
     this.handover = handover;
     confirmedAt = host.nanoTime() - CONFIRMED_FOR.toNanos();
+    finalizeUntil = host.nanoTime();
     peers = new ConnectedPeers(host);
-    agreements = new Agreements(host, disk, this::onAgreementsChange);
+    agreements = new Agreements(host, disk, settings.versions(), this::onAgreementsChange);
     heartbeats = new Heartbeats(host);
     pulses = new RollbackDetector(host, disk);
     starts = new Starts(host, disk);
-    standing = new Standing(host, settings.repairAfter(), peers, views, handover, removed);
+    standing = new Standing(host, settings, peers, views, handover, removed);
     declarations = new Declarations(host, peers, agreements);
     gossip = new Gossip(host, peers, agreements, heartbeats, this::report);
     Reconfigurer reconfigurer = new Reconfigurer(self, heartbeats, settings.repairAfter());
@@ -273,6 +281,15 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
    */
   public void acceptLoss(long view) {
     host.execute(() -> requests = requests.acceptingLossThrough(view));
+  }
+
+  /**
+   * An operator wants the cluster to speak this node's newest version. It does once every member
+   * has been told so within a few seconds, and no node can go back to the release before after
+   * that.
+   */
+  public void finalizeUpgrade() {
+    host.execute(() -> finalizeUntil = host.nanoTime() + FINALIZE_WITHIN.toNanos());
   }
 
   /** A member has refused this node a stream, since {@code holder} has its name and is running. */
@@ -488,7 +505,8 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
         predecessor,
         pulses.own(),
         handover.custody(),
-        requests);
+        requests,
+        host.nanoTime() - finalizeUntil < 0 ? settings.versions().newest() : 0);
   }
 
   private Evidence evidence() {

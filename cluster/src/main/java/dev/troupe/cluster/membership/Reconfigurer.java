@@ -39,6 +39,7 @@ final class Reconfigurer {
     Removals.Lists lists = Removals.after(current, next, conditions(view), heartbeats.reports());
     next = withWhatWasTold(view, lists.recordedIn(next));
     next = AskedLimits.advance(current, next, heartbeats.reports());
+    next = next.speaking(Math.max(view.version(), versionThatAllWant(next)));
     boolean hasRisen = next.horizon().passed() > view.horizon().passed();
     List<NodeId> removed = hasRisen ? List.of() : lists.removed();
     List<NodeId> voters =
@@ -51,6 +52,13 @@ final class Reconfigurer {
     return current.outgoing().isEmpty() && isAlike(view, next) && removed.equals(current.removed())
         ? Optional.empty()
         : Optional.of(current.followedBy(next, removed).locating(heartbeats.evidence()));
+  }
+
+  private int versionThatAllWant(View next) {
+    return next.members().values().stream()
+        .mapToInt(member -> heartbeats.report(member.id()).map(Report::wantedVersion).orElse(0))
+        .min()
+        .orElse(0);
   }
 
   private View withWhatWasTold(View view, View next) {
@@ -228,6 +236,7 @@ final class Reconfigurer {
         && one.groups().equals(other.groups())
         && one.horizon().equals(other.horizon())
         && one.loss().equals(other.loss())
-        && one.logs().equals(other.logs());
+        && one.logs().equals(other.logs())
+        && one.version() == other.version();
   }
 }

@@ -32,6 +32,7 @@ import java.util.stream.Stream;
  * @param pulse the one on its disk
  * @param custody what it tells of shared state
  * @param requests what else it wants of the leader
+ * @param wantedVersion its newest, while an operator wants the cluster to speak that, or else 0
  */
 public record Report(
     Member member,
@@ -50,7 +51,8 @@ public record Report(
     Optional<NodeId> predecessor,
     FolderPulse pulse,
     Custody custody,
-    Requests requests) {
+    Requests requests,
+    int wantedVersion) {
   /**
    * A node's part of {@link Logs#limits}.
    *

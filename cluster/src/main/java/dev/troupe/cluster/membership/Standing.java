@@ -4,6 +4,7 @@ import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.Versions;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
@@ -34,6 +35,7 @@ final class Standing {
   private final NodeId self;
   private final LongSupplier clock;
   private final long repairAfterNanos;
+  private final Versions versions;
   private final ConnectedPeers peers;
   private final Handover handover;
   private final Consumer<View> views;
@@ -64,14 +66,15 @@ final class Standing {
 
   Standing(
       Host<?> host,
-      Duration repairAfter,
+      MembershipSettings settings,
       ConnectedPeers peers,
       Consumer<View> views,
       Handover handover,
       Consumer<String> removed) {
     self = host.self().id();
     clock = host::nanoTime;
-    repairAfterNanos = repairAfter.toNanos();
+    repairAfterNanos = settings.repairAfter().toNanos();
+    versions = settings.versions();
     this.peers = peers;
     this.handover = handover;
     this.views = views;
@@ -204,6 +207,10 @@ final class Standing {
     View released = agreements.released().view();
     if (afterRemoval != null) {
       continueHandover(agreements.released());
+    } else if (released.number() > 0 && !versions.include(released.version())) {
+      endWithoutHandover(
+          "The cluster speaks version %d, and %s only %d to %d. Run the cluster's release"
+              .formatted(released.version(), self, versions.oldest(), versions.newest()));
     } else if (published > 0 && !known.holds(self)) {
       onRemoval(agreements.known());
       continueHandover(agreements.released());

@@ -88,6 +88,9 @@ public interface Host<M> {
   /** For membership: this node belongs, for good, to the cluster that was founded with this id. */
   default void bindTo(long founding) {}
 
+  /** The cluster speaks this wire version, so a node that cannot is turned away. */
+  default void speak(int version) {}
+
   /** Runs a task as a step of the protocol, after a delay. */
   Scheduled schedule(Duration delay, Runnable task);
 

@@ -2,6 +2,7 @@ package dev.troupe.cluster.stream;
 
 import dev.troupe.cluster.stream.StreamEnding.Cause;
 import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.Versions;
 import dev.troupe.process.NodeId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -52,6 +53,7 @@ final class Handshakes implements Carrier.Reception {
   private final Complaints complaints = new Complaints(LOG);
   private final List<Carrier> pending = new ArrayList<>();
   private final SequencedMap<NodeId, Long> newestSerials = new LinkedHashMap<>();
+  private Versions spoken = Versions.OWN;
   private long serial;
   private volatile long resumptions;
   private volatile long turnedAway;
@@ -63,7 +65,7 @@ final class Handshakes implements Carrier.Reception {
     this.roster = roster;
     hello =
         new StreamControl.Hello(
-            WireFormat.VERSION, WireFormat.VERSION, settings.cluster(), settings.self());
+            Versions.OLDEST, Versions.NEWEST, settings.cluster(), settings.self());
     WireFormat.encode(hello); // A name that is too long fails at start, not at the first dial.
   }
 
@@ -86,6 +88,11 @@ final class Handshakes implements Carrier.Reception {
         stream.end(FOREIGN);
       }
     }
+  }
+
+  /** See {@link Streams#speak}. The hello stays, since a peer may have an earlier or later view. */
+  void speak(int version) {
+    spoken = new Versions(version, version);
   }
 
   private boolean isForeign(long founding) {
@@ -113,12 +120,18 @@ final class Handshakes implements Carrier.Reception {
   @Override
   public void onHello(Carrier carrier, StreamControl.Hello theirs) {
     Member peer = theirs.member();
-    if (theirs.oldestVersion() > hello.newestVersion()
-        || theirs.newestVersion() < hello.oldestVersion()) {
+    if (theirs.oldestVersion() > spoken.newest() || theirs.newestVersion() < spoken.oldest()) {
+      boolean isNewer = theirs.oldestVersion() > spoken.newest();
       turnAway(
           carrier,
-          "it speaks versions %d to %d of the protocol, and this node speaks %d"
-              .formatted(theirs.oldestVersion(), theirs.newestVersion(), WireFormat.VERSION));
+          "it speaks versions %d to %d of the protocol, and this node speaks %d. %s"
+              .formatted(
+                  theirs.oldestVersion(),
+                  theirs.newestVersion(),
+                  isNewer ? spoken.newest() : spoken.oldest(),
+                  isNewer
+                      ? "Upgrade one release at a time, and finalize each"
+                      : "Upgrade that node"));
     } else if (!theirs.cluster().equals(settings.cluster())) {
       turnAway(
           carrier,

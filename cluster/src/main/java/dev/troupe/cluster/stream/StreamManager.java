@@ -152,6 +152,11 @@ public final class StreamManager implements Streams {
   }
 
   @Override
+  public void speak(int version) {
+    network.execute(() -> handshakes.speak(version));
+  }
+
+  @Override
   public void keepOpen(long view, Collection<Member> members) {
     List<Member> copy = List.copyOf(members);
     network.execute(() -> keep(view, copy));

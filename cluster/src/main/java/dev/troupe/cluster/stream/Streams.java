@@ -39,6 +39,9 @@ public interface Streams {
    */
   default void bindTo(long founding) {}
 
+  /** The cluster speaks this wire version, so a node that cannot is turned away. */
+  default void speak(int version) {}
+
   /**
    * From now on dials the members of that view, and no others, whenever there is no stream to them.
    */

@@ -18,11 +18,6 @@ import java.util.List;
  * StreamControl}, to whose end later versions may add fields.
  */
 final class WireFormat {
-  /**
-   * Raise this with any change, of the codec or a protocol too, that an older node would misread.
-   */
-  static final int VERSION = 9;
-
   static final byte[] PREAMBLE = "TROUPE\r\n".getBytes(US_ASCII);
   static final List<Lane> LANES = List.of(Lane.values());
   static final int RECORD_HEADER_BYTES = 5;

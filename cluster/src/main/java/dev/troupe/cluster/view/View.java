@@ -30,6 +30,7 @@ import java.util.stream.Collectors;
  * @param horizon which disks may still be merged
  * @param loss what may be lost of shared state
  * @param logs whether durable logs are in use, and what may be lost of them
+ * @param version the wire version that the cluster speaks; see {@link Versions}
  */
 public record View(
     long number,
@@ -41,7 +42,8 @@ public record View(
     Map<String, Long> admitted,
     Horizon horizon,
     Loss loss,
-    Logs logs) {
+    Logs logs,
+    int version) {
   /** Every view's number fits in so many bits. */
   public static final int NUMBER_BITS = 33;
 
@@ -73,7 +75,8 @@ public record View(
         members.keySet().stream().collect(Collectors.toMap(name -> name, _ -> number)),
         Horizon.NONE,
         Loss.NONE,
-        Logs.NONE.needingThreeDisks(hasFullGroups(members.size() - leaving.size(), groups)));
+        Logs.NONE.needingThreeDisks(hasFullGroups(members.size() - leaving.size(), groups)),
+        Versions.NEWEST);
   }
 
   /** A view in which nobody is declared gone or unconfirmed. */
@@ -110,7 +113,8 @@ public record View(
             admitted,
             horizon,
             loss,
-            nextLogs)
+            nextLogs,
+            version)
         .admitting(since);
   }
 
@@ -160,7 +164,33 @@ public record View(
 
   private View with(Map<String, Long> admitted, Horizon horizon, Loss loss, Logs logs) {
     return new View(
-        number, members, leaving, declared, unconfirmed, groups, admitted, horizon, loss, logs);
+        number,
+        members,
+        leaving,
+        declared,
+        unconfirmed,
+        groups,
+        admitted,
+        horizon,
+        loss,
+        logs,
+        version);
+  }
+
+  /** A copy with that wire version. */
+  public View speaking(int other) {
+    return new View(
+        number,
+        members,
+        leaving,
+        declared,
+        unconfirmed,
+        groups,
+        admitted,
+        horizon,
+        loss,
+        logs,
+        other);
   }
 
   /** Which starts answer for a shard, and since when. It is worked out at each call. */

@@ -22,7 +22,7 @@ class SavedViewTest {
   private static final NodeLocation LOCATION = new NodeLocation(1, 2, 3, 4);
   private static final Member MEMBER = new Member(NODE, new Address("h", 80), "z");
   private static final View VIEW =
-      new View(7, Map.of("a", MEMBER), Set.of(), List.of(new Group(List.of("a"), 6)));
+      new View(7, Map.of("a", MEMBER), Set.of(), List.of(new Group(List.of("a"), 6))).speaking(0);
 
   // The parts of that view as the earlier formats wrote them.
   private static final String ID = "000161" + number(1);
@@ -52,6 +52,7 @@ class SavedViewTest {
     List<Group> groups = List.of(VIEW.group(0).step(List.of("b", "a"), 8).dismissingLast());
     View next =
         VIEW.followedBy(8, Map.of("a", MEMBER, "b", joiner), Set.of("a"), groups)
+            .speaking(33)
             .with(new Horizon(4, 2, 8, true, List.of(new NodeId("c", 3))))
             .with(new Loss(Map.of(0, 8L), Set.of("a")))
             .with(

@@ -1,7 +1,7 @@
 package dev.troupe.cluster.stream;
 
 import static dev.troupe.cluster.protocol.Lane.LIVE;
-import static dev.troupe.cluster.stream.WireFormat.VERSION;
+import static dev.troupe.cluster.view.Versions.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.stream.StreamEnding.Cause;
@@ -73,11 +73,11 @@ class HostilePeerTest {
 
   @Test
   void aLaterVersionIsAcceptedOnlyIfItStillSpeaksOurs() {
-    assertThat(new Peer().say(greeting(VERSION + 1, 99)).heard)
-        .contains("it speaks versions %d to 99".formatted(VERSION + 1));
+    assertThat(new Peer().say(greeting(NEWEST + 1, 99)).heard)
+        .contains("it speaks versions %d to 99".formatted(NEWEST + 1));
     assertThat(node.recorder.all()).isEmpty();
 
-    new Peer().say(greeting(VERSION, 99));
+    new Peer().say(greeting(NEWEST, 99));
     assertThat(node.recorder.all()).hasSize(1);
   }
 
@@ -85,7 +85,7 @@ class HostilePeerTest {
   void anOversizedFrameEndsTheStreamAtItsHeader() {
     byte[] header = ByteBuffer.allocate(5).putInt(Stream.MAX_FRAME_BYTES + 1).array();
 
-    var peer = new Peer().say(greeting(VERSION, VERSION)).say(segment(0, header));
+    var peer = new Peer().say(greeting(NEWEST, NEWEST)).say(segment(0, header));
 
     assertThat(peer.closed).isTrue();
     assertThat(node.recorder.all().getFirst().ending().detail()).contains("the limit is");
@@ -94,7 +94,7 @@ class HostilePeerTest {
   /** A signal may be stuck behind such an answer, and its watcher must still hear within 5 s. */
   @Test
   void anAnswerThatWasHeldUpDoesNotStartTheWaitAnew() {
-    var peer = new Peer().say(greeting(VERSION, VERSION));
+    var peer = new Peer().say(greeting(NEWEST, NEWEST));
     var end = node.recorder.all().getFirst();
 
     world.run(2_800);
@@ -106,7 +106,7 @@ class HostilePeerTest {
 
   @Test
   void aPeerThatAnswersPingsButAcknowledgesNothingLosesItsStream() {
-    var peer = new Peer().say(greeting(VERSION, VERSION));
+    var peer = new Peer().say(greeting(NEWEST, NEWEST));
     var end = node.recorder.all().getFirst();
     end.send(LIVE, 100);
 
@@ -120,7 +120,7 @@ class HostilePeerTest {
 
   @Test
   void aPeerThatTalksButDoesNotHearLosesItsStream() {
-    var peer = new Peer().say(greeting(VERSION, VERSION));
+    var peer = new Peer().say(greeting(NEWEST, NEWEST));
 
     for (int stamp = 1; stamp <= 12; stamp++) {
       peer.say(WireFormat.encode(new StreamControl.Status(stamp, 1, new long[4], 0)));
@@ -136,7 +136,7 @@ class HostilePeerTest {
     byte[] hello =
         join(
             WireFormat.PREAMBLE,
-            WireFormat.encode(new StreamControl.Hello(VERSION, VERSION, "test", leader)));
+            WireFormat.encode(new StreamControl.Hello(NEWEST, NEWEST, "test", leader)));
     var slow = new Peer().say(hello);
     var fast = new Peer().say(hello);
 
@@ -152,7 +152,7 @@ class HostilePeerTest {
     byte[] frame = ByteBuffer.allocate(6).putInt(1).array();
     byte[] conversation =
         join(
-            greeting(VERSION, VERSION),
+            greeting(NEWEST, NEWEST),
             WireFormat.encode(new StreamControl.Status(1, 1, new long[4], 0)),
             segment(0, frame),
             WireFormat.encode(new StreamControl.End("bye")));

@@ -13,6 +13,7 @@ import dev.troupe.node.inspect.ProcessTree;
 import dev.troupe.node.inspect.Refusal;
 import dev.troupe.node.inspect.Revival;
 import dev.troupe.node.inspect.Risk;
+import dev.troupe.node.inspect.Status;
 import dev.troupe.node.inspect.StoredList;
 import dev.troupe.node.inspect.Top;
 import dev.troupe.node.inspect.Value;
@@ -30,6 +31,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -52,6 +54,8 @@ public final class Commands implements AutoCloseable {
           "saved-clear",
           "reload-here",
           "export",
+          "finalize",
+          "finalize-here",
           "moved",
           "moved-here",
           "recovered",
@@ -60,6 +64,7 @@ public final class Commands implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Commands.class);
   private static final Duration FOR_EVERYONE = Duration.ofSeconds(3);
   private static final Duration FOR_A_CENSUS = Duration.ofSeconds(20);
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
   private static final int MOST_AT_ONCE = 16;
 
   private final InspectedNode subject;
@@ -154,6 +159,11 @@ public final class Commands implements AutoCloseable {
       case "saved-clear" -> stored.replace(request, Bytes.EMPTY);
       case "reload-here" -> stored.reloadHere(request);
       case "export" -> stored.export(request);
+      case "finalize" -> finalizeUpgrade();
+      case "finalize-here" -> {
+        subject.membership().finalizeUpgrade();
+        yield true;
+      }
       case "loose-ends" -> survey().looseEnds();
       case "moved" -> tellAll(AdminRequest.of("moved-here"));
       case "moved-here" -> confirmMoved();
@@ -247,6 +257,35 @@ public final class Commands implements AutoCloseable {
     LOG.warn("An operator has confirmed that no other node {} is running", subject.name());
     subject.membership().confirm();
     return Map.of("confirmed", subject.name());
+  }
+
+  /** It has nothing to do if the cluster speaks the version of all its nodes. */
+  private Object finalizeUpgrade() {
+    ClusterSurvey survey = survey();
+    Status status = survey.status();
+    if (status.view() == 0) {
+      throw Refusal.unavailable("It has no view yet");
+    }
+    if (survey.notUpgraded().isEmpty()) {
+      LOG.warn("An operator has finalized the upgrade from version {}", status.version());
+      tellAll(AdminRequest.of("finalize-here"));
+      long deadline = System.nanoTime() + NodeTiming.QUESTION.toNanos();
+      while (subject.cluster().view().orElseThrow().version() == status.version()) {
+        if (System.nanoTime() - deadline > 0) {
+          throw Refusal.unavailable(
+              "Not every member has agreed in time. See 'status', and try again");
+        }
+        LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+      }
+    } else if (status.members().stream()
+        .anyMatch(
+            it ->
+                !(it.vitals() instanceof Vitals vitals)
+                    || vitals.newestVersion() > status.version())) {
+      throw Refusal.unavailable(
+          survey.notUpgraded() + " do not answer, or run the earlier release. Nothing was done");
+    }
+    return Map.of("version", subject.cluster().view().orElseThrow().version());
   }
 
   private boolean confirmMoved() {

@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       PageCommand.class,
       Revive.class,
       Drain.class,
+      Finalize.class,
       Recover.class,
       DownCommand.class,
       Confirm.class,

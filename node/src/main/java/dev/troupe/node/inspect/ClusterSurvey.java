@@ -62,6 +62,15 @@ public final class ClusterSurvey {
     return nodes.values();
   }
 
+  /** The members that are not known to run a release that is newer than the cluster speaks. */
+  public List<String> notUpgraded() {
+    return view.members().keySet().stream()
+        .filter(
+            name ->
+                !(answers.get(name) instanceof Vitals it && it.newestVersion() > view.version()))
+        .toList();
+  }
+
   /** How things stand. */
   public Status status() {
     List<Status.Row> rows = nodes.stream().map(this::row).toList();
@@ -82,6 +91,7 @@ public final class ClusterSurvey {
     return new Status(
         self,
         view.number(),
+        view.version(),
         leader,
         rows,
         unreachable,
@@ -343,6 +353,14 @@ public final class ClusterSurvey {
 
   private List<String> warnings() {
     var warnings = new ArrayList<>(losses.warnings());
+    if (answers.values().stream().anyMatch(it -> it.newestVersion() > view.version())) {
+      List<String> behind = notUpgraded();
+      warnings.add(
+          "An upgrade is under way, and any node may still go back. "
+              + (behind.isEmpty()
+                  ? "To end it, run 'bin/troupe finalize'"
+                  : behind + " have yet to run the new release"));
+    }
     answers.forEach(
         (name, vitals) -> {
           Instant expiry = vitals.certificateExpiry();

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The cluster, as far as one node can see.
  *
  * @param view 0 until that node has been admitted
+ * @param version the wire version that the cluster speaks
  * @param unreachable what each node that answered cannot reach
  * @param removed the ids of nodes that were removed while silent, or replaced, and have not handed
  *     over
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record Status(
     String node,
     long view,
+    int version,
     @Nullable String leader,
     List<Row> members,
     List<Pair> unreachable,

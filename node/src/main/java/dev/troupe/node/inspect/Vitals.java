@@ -2,6 +2,7 @@ package dev.troupe.node.inspect;
 
 import dev.troupe.cluster.membership.MembershipStatus;
 import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.Versions;
 import dev.troupe.log.runtime.LogStatus;
 import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.health.Ailment;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param frozen its queues and event loops that have run nothing for seconds
  * @param logBlocked whether the reader of its console has stopped
  * @param restoring whether it has lately started on a folder from a backup
+ * @param newestVersion the wire version of its release
  */
 public record Vitals(
     InspectedNode.Phase phase,
@@ -68,7 +70,8 @@ public record Vitals(
     @Nullable Instant certificateExpiry,
     List<String> frozen,
     boolean logBlocked,
-    boolean restoring) {
+    boolean restoring,
+    int newestVersion) {
   private static final int EXPORTS_NAMED = 5;
 
   /** A node of an older version says nothing of what it has given up, or is behind on. */
@@ -116,7 +119,8 @@ public record Vitals(
         subject.certificateExpiry().get().orElse(null),
         subject.frozen(),
         Spool.isConsoleBlocked(),
-        subject.restoration().isUnderWay());
+        subject.restoration().isUnderWay(),
+        Versions.NEWEST);
   }
 
   private static String inWords(StuckExport export) {

@@ -6,6 +6,7 @@ import dev.troupe.cluster.membership.MembershipStatus;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.stream.StreamEnding;
 import dev.troupe.cluster.stream.StreamStatistics;
+import dev.troupe.cluster.view.Versions;
 import dev.troupe.cluster.view.View;
 import dev.troupe.log.runtime.LogLoad;
 import dev.troupe.log.runtime.LogService;
@@ -110,6 +111,12 @@ public final class Meters implements MeterBinder {
     }
     node.gauge("members", it -> it.cluster().view().map(view -> view.members().size()).orElse(0));
     node.gauge("shards.stopped", it -> it.cluster().view().map(View::stoppedShards).orElse(0));
+    node.gauge(
+        "upgrade.pending",
+        it ->
+            it.cluster().view().filter(view -> view.version() < Versions.NEWEST).isPresent()
+                ? 1
+                : 0);
     node.gauge("peers.reachable", it -> it.cluster().reachable().size());
     var expiry = subject.certificateExpiry();
     if (expiry.get().isPresent()) {

@@ -71,7 +71,8 @@ class SurveyAilmentsTest {
             expiry,
             List.of(),
             false,
-            false),
+            false,
+            0),
         Object::toString);
   }
 }

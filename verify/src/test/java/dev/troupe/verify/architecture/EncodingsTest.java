@@ -2,11 +2,14 @@ package dev.troupe.verify.architecture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.cluster.view.Versions;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -23,9 +26,7 @@ class EncodingsTest {
     var built = new ArrayList<>(Encodings.in(CLASSES));
     built.addFirst(
         "wire version %d, folder format %d"
-            .formatted(
-                constant("dev.troupe.cluster.stream.WireFormat", "VERSION"),
-                constant("dev.troupe.node.Upgrade", "FORMAT")));
+            .formatted(Versions.NEWEST, constant("dev.troupe.node.Upgrade", "FORMAT")));
     String order = System.getenv().getOrDefault("TROUPE_RECORD_ENCODINGS", "");
     boolean isRaised = !Files.readAllLines(RECORD).getFirst().equals(built.getFirst());
     if (order.equals("--same-versions") || (order.equals("raised") && isRaised)) {
@@ -40,10 +41,32 @@ class EncodingsTest {
         .withFailMessage(
             """
             The build differs from verify/encodings.txt. If the last release would misread its messages or folders, \
-            raise WireFormat.VERSION or Upgrade.FORMAT, and run bin/record-encodings. \
+            raise Versions.NEWEST or Upgrade.FORMAT, and run bin/record-encodings. \
             If it would not, or the versions are unreleased, run bin/record-encodings --same-versions.
             %s""",
             String.join("\n", changes))
+        .isEmpty();
+  }
+
+  @Test
+  void theBuildCanRunBesideTheLastRelease() throws Exception {
+    var build =
+        new RollingUpgrade(
+            Versions.OLDEST,
+            Versions.NEWEST,
+            constant("dev.troupe.node.Upgrade", "FORMAT_UNTIL_FINALIZED"),
+            constant("dev.troupe.node.Upgrade", "FORMAT"));
+    Set<String> gated =
+        Files.readAllLines(Path.of("upgrade/gated.txt")).stream()
+            .map(line -> line.split(" ", 2)[0])
+            .collect(Collectors.toSet());
+
+    assertThat(
+            build.faults(
+                Files.readAllLines(Path.of("upgrade/released.txt")),
+                List.copyOf(Encodings.in(CLASSES)),
+                gated))
+        .as("what would break a rolling upgrade; see 'Changing an encoding' in CONTRIBUTING.md")
         .isEmpty();
   }
 
