@@ -33,6 +33,8 @@ export class Connection {
   /** @type {Set<ReturnType<typeof setTimeout>>} */
   #timers = new Set();
   #pieces = "";
+  /** Counts the signs of a long message on its way, in either direction. */
+  #transfers = 0;
   #lastId = 0;
   #lastPing = 0;
   #silentBeats = 0;
@@ -151,14 +153,15 @@ export class Connection {
 
   /**
    * A request or its answer may still be on a slow link. So the time is up only if a ping has got
-   * through quickly at its end, and otherwise begins anew.
+   * through quickly at its end, and no long message has been on its way. Otherwise it begins anew.
    * @param {() => void} action
    */
   #afterTimeToAnswer(action) {
+    const transfers = this.#transfers;
     let cancel = this.after(ANSWER_MILLIS - CLEAR_LINK_MILLIS, () => {
       const hasCome = this.#ping();
       cancel = this.after(CLEAR_LINK_MILLIS, () => {
-        if (hasCome()) action();
+        if (hasCome() && transfers === this.#transfers) action();
         else cancel = this.#afterTimeToAnswer(action);
       });
     });
@@ -196,10 +199,15 @@ export class Connection {
    */
   #receive(text) {
     this.#silentBeats = 0;
-    if (text[0] === "+") return void (this.#pieces += text.slice(1));
+    if (text[0] === "+") {
+      this.#transfers++;
+      this.#pieces += text.slice(1);
+      return;
+    }
     /** @type {Message} */
     const message = JSON.parse(text[0] === "=" ? this.#pieces + text.slice(1) : text);
     this.#pieces = "";
+    if (message.type === "receiving") this.#transfers++;
     if (message.id === undefined) this.#handlers.onNotice(message);
     else this.#unanswered.get(message.id)?.(message);
   }

@@ -449,6 +449,20 @@ test("a post is not given up while the server is still receiving it", async cont
   assert.equal(stage.sentOf("post").length, 1);
 });
 
+test("nor just after that, when the pings that waited behind it are answered first", async context => {
+  const stage = new Stage(context);
+  await settle();
+  stage.answer = ({type}) => type === "ping" && {type: "done"};
+  const posted = outcome(stage.chat.post("hall", "long"));
+  await stage.pass(12_000);
+  stage.tell({type: "receiving"});
+  await stage.pass(10_000);
+  stage.tell({type: "accepted", id: stage.sentOf("post")[0].id});
+
+  assert.equal(await posted, "ok");
+  assert.equal(stage.sentOf("post").length, 1);
+});
+
 test("a refused token is replaced, and a source that hangs is asked again", async context => {
   const tokens = ["old", new Promise(() => {}), "new"];
   const stage = new Stage(context, {token: () => tokens.shift()});

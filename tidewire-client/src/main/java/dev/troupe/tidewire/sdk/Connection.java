@@ -65,6 +65,9 @@ final class Connection implements Platform.Events {
   /** The id of a ping that has just been sent, or 0. */
   private long lastPing;
 
+  /** Counts the signs of a long message on its way, in either direction. */
+  private long transfers;
+
   private int silentBeats;
   private boolean isOpen;
   private boolean isWaitingForCredit;
@@ -150,6 +153,7 @@ final class Connection implements Platform.Events {
     silentBeats = 0;
     // The server sends a long message in pieces, so that a slow link is not taken for a silent one.
     if (text.startsWith("+")) {
+      transfers++;
       pieces.add(text.substring(1));
       return;
     }
@@ -162,6 +166,7 @@ final class Connection implements Platform.Events {
       onEnd(new Ending("bad_frame", 0, failure)); // The next connection replays what it stood for.
       return;
     }
+    transfers += message.is("receiving") ? 1 : 0;
     if (message.json().has("id")) {
       settle(message.number("id"), message);
     } else {
@@ -214,9 +219,11 @@ final class Connection implements Platform.Events {
 
   /**
    * A request or its answer may still be on a slow link. So the time is up only if a ping has got
-   * through quickly at its end, and otherwise begins anew. Returns what cancels the action.
+   * through quickly at its end, and no long message has been on its way. Otherwise it begins anew.
+   * Returns what cancels the action.
    */
   private Runnable afterTimeToAnswer(Runnable action) {
+    long before = transfers;
     var cancel = new ArrayDeque<Runnable>();
     cancel.add(
         after(
@@ -225,7 +232,7 @@ final class Connection implements Platform.Events {
               long ping = ping();
               Runnable judge =
                   () -> {
-                    if (unanswered.containsKey(ping)) {
+                    if (unanswered.containsKey(ping) || transfers != before) {
                       cancel.add(afterTimeToAnswer(action));
                     } else {
                       action.run();
