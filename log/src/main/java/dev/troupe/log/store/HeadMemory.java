@@ -24,6 +24,10 @@ final class HeadMemory {
   private static final long SHARD_BYTES = 16 << 20;
 
   private static final long MOST_BYTES_TO_GATHER = 1 << 20;
+
+  /** More would crowd out the copies of records, which a recovery needs. */
+  private static final long MOST_RESERVED_BYTES = 48 << 20;
+
   private static final int MOST_TABLE_BYTES = 256 << 20;
 
   private final long seed;
@@ -68,7 +72,13 @@ final class HeadMemory {
     if (find(shard) instanceof ShardHeads found) {
       return found;
     }
-    var made = new ShardHeads(pool, this::bytesOfATable, roomForCopies, tableBytes / 3, seed);
+    var made =
+        new ShardHeads(
+            pool,
+            this::bytesOfATable,
+            roomForCopies,
+            Math.min(tableBytes / 3, MOST_RESERVED_BYTES),
+            seed);
     List<@Nullable ShardHeads> all = new ArrayList<>(shards);
     while (all.size() <= shard) {
       all.add(null);

@@ -1,5 +1,6 @@
 package dev.troupe.log.store;
 
+import dev.troupe.cluster.codec.Varints;
 import dev.troupe.process.Bytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -9,12 +10,11 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
- * Writes into an array that is used again. A <em>packed</em> number has seven bits a byte, the
- * lowest first, so that a small one is short. A {@link ByteBuffer} takes several times as long for
- * those.
+ * Writes into an array that is used again. A <em>packed</em> number is one of the {@link Varints}.
+ * It makes its room once, and has no limit of size, unlike the codec's output.
  */
 final class PackedOutput {
-  static final int MOST_BYTES_A_NUMBER = 10;
+  static final int MOST_BYTES_A_NUMBER = Varints.MAX_BYTES;
 
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -68,13 +68,7 @@ final class PackedOutput {
   }
 
   PackedOutput putPacked(long value) {
-    int next = at;
-    long rest = value;
-    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-      bytes[next++] = (byte) (rest | 0x80);
-    }
-    bytes[next] = (byte) rest;
-    at = next + 1;
+    at = Varints.write(value, bytes, at);
     return this;
   }
 

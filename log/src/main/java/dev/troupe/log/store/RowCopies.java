@@ -90,7 +90,7 @@ final class RowCopies {
   /** Large rows change their lengths often, and so need few sizes to find a free slot. */
   private static int grainsOf(int length) {
     int grains = Math.ceilDiv(Short.BYTES + length, GRAIN_BYTES);
-    int step = Math.max(1, Integer.highestOneBit(grains) / 2);
+    int step = Math.max(1, Integer.highestOneBit(grains) / 4);
     return Math.ceilDiv(grains, step) * step;
   }
 

@@ -64,7 +64,8 @@ class SpreadJudgeTest extends RecordsStories {
     cluster = new SimulatedCluster(simulation, SHARDS, ofSeconds(10), this::declare);
     start(9);
     Machine holder = cluster.machine(0);
-    List<HeldLog> logs = openAll(holder, IntStream.range(0, ROOMS).mapToObj(it -> "r" + it).toList());
+    List<HeldLog> logs =
+        openAll(holder, IntStream.range(0, ROOMS).mapToObj(it -> "r" + it).toList());
     onAcknowledged = (id, last) -> judge(holder, "room/" + id, last);
 
     IntStream.range(0, 9).forEach(it -> cluster.machine(it).hangDisk(ofMillis(1_000 + 50 * it)));
