@@ -127,7 +127,8 @@ class ReplicaPlacementTest {
     Set<String> lost = Set.of("n8");
     Map<String, Long> settled = Conditions.allSettled(view, lost).settled();
 
-    View next = after(view, new Conditions(settled, lost, Set.of(), settled, settled, Set.of("n5")));
+    View next =
+        after(view, new Conditions(settled, lost, Set.of(), settled, settled, Set.of("n5")));
 
     assertThat(next.groups()).noneMatch(group -> group.seats().contains("n8"));
     for (int shard = 0; shard < view.groups().size(); shard++) {
