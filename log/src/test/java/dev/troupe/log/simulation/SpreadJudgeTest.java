@@ -7,6 +7,8 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.View;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -103,16 +105,19 @@ class SpreadJudgeTest extends RecordsStories {
   }
 
   private void judge(Machine holder, String name, long last) {
+    View view = holder.node().view().orElseThrow();
+    Group group = view.group(view.shardOf(name));
     List<Machine> disks =
-        simulation.machines().stream().filter(it -> lastOn(it, name) >= last).toList();
+        group.places().stream()
+            .map(simulation::machine)
+            .filter(it -> lastOn(it, name) >= last)
+            .toList();
     long inOneZone =
         Collections.max(disks.stream().collect(groupingBy(Machine::zone, counting())).values());
     if (disks.size() - inOneZone < 2) {
       narrow.add(name + " at " + last + " is only on " + disks);
     }
-    var view = holder.node().view().orElseThrow();
-    List<String> homes = view.group(view.shardOf(name)).homes();
-    besideAHome += disks.stream().map(Machine::name).toList().containsAll(homes) ? 0 : 1;
+    besideAHome += disks.stream().map(Machine::name).toList().containsAll(group.homes()) ? 0 : 1;
     judged++;
   }
 
