@@ -42,6 +42,8 @@ The owner's node finds the entity through a binding of its own, which it makes w
 | Small runs, before; after | 0.039; 0.006 | 0.014; 0.001 | 0; 0.02 |
 | Run 7; run 8 | 0.21; 0.047 | 0.07; under 0.01 | 0; about 0.08 |
 
+Later sends to the name do not even search until the answer, so that none holds a binding that a move must recall. We planted the opposite, and no story that we wrote caught it: the outbox keeps the order by itself.
+
 It also spares those posts two round trips. A request to an entity that sleeps takes one more. Half of the new cost is the outbox, which was made for rare waits.
 
 ## Frames in rounds
@@ -100,4 +102,5 @@ The heap's shares now sum to 98%, with each port for strangers counted once. For
 
 - **The profile is flat.** Of run 8's 1.31 cores of workers, 0.13 are the benchmark's, about 0.25 sign-ins and joins, and 0.17 the JVM's pool. The rest is 55 µs for a post with 19.5 deliveries, in steps of under 0.03 cores. Each runs a few times in a row, on cold code and objects.
 - **A post's 60 ms on thirty machines are mostly its commit.** A stream's round trip was 13.6 ms. A commit took 15 ms at the quickest and 68 on average, by the bytes in flight. A bare echo's p99 was 14 to 28 ms, so those machines cannot show a p99 of 25.
+- **Posts in memory are no nearer to 1.5 times Pekko's capacity.** Two nodes of 4 cores took 900,000 messages a second each on 2.38 cores, or 30 µs a post. The benchmark's own share is a fifth, and no step of the library has over 0.06 cores by itself. The target needs about 20 µs. No peer was run beside it.
 - **Threads wait beside idle cores** because a virtual core takes 35 to 50 µs to wake, or so we infer from the test above. Only fewer wake-ups help.

@@ -67,6 +67,29 @@ class EntrustedRequestsTest {
   }
 
   @Test
+  void oneThatIsReturnedDuringASecondMoveIsNotOvertaken() {
+    TopicCluster cluster = TopicCluster.start(1, 5, TopicCluster.AMPLE);
+    cluster.place(LOBBY, 1);
+    cluster.subscribe(2, LOBBY, From.now());
+    cluster.simulation().runFor(ofSeconds(2));
+    Subscriber bob = cluster.subscribe(0, LOBBY, From.now());
+    var network = cluster.simulation().network();
+    var cut = network.cutOneWay(List.of(cluster.machine(1)), List.of(cluster.machine(2)));
+    cluster.move(LOBBY, 3);
+
+    var _ = submit(cluster, LOBBY, "one");
+    var _ = submit(cluster, LOBBY, "two");
+    cluster.simulation().runFor(ofMillis(1200));
+    CompletableFuture<Boolean> moved = cluster.startMove(LOBBY, 4);
+    cluster.simulation().runFor(ofMillis(500));
+    cut.heal();
+    cluster.simulation().runFor(ofSeconds(2));
+
+    assertThat(moved).isCompletedWithValue(true);
+    assertThat(bob.transcript()).containsExactly("Live", "one", "two");
+  }
+
+  @Test
   void oneThatMayHaveArrivedIsNotSentAgainAndHoldsUpNoLaterOne() {
     TopicCluster cluster = TopicCluster.start(1, 5, TopicCluster.AMPLE);
     cluster.place(LOBBY, 1);
