@@ -77,6 +77,8 @@ With this store, on cores that were full, the heirs' urgent merges had ended abo
 
 ## What stands in the way
 
+This section and the next are as of `d9cf6ba9`. [Volumes](volumes.md) has what became of them.
+
 - **Sealing through RocksDB** costs about 5 µs a commit, where the writer takes 1. Half of that is RocksDB's write, and its flushes and compactions come on top. Sorted files of our own took 1.3 µs a post in a model, but need their own collector.
 - **A page of history costs about 90 µs,** most of it for a seek in every table of RocksDB. Filters do not help a scan.
 - **A promise reads its head on the writer** unless there is a copy, and journals all of it again. A large saved state is so written twice at each opening.

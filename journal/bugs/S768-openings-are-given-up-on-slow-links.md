@@ -9,3 +9,5 @@
 **Fix.** That of [D1265](D1265-a-slow-commit-costs-the-name.md): the small entities' saves waited behind the large values for over 5 s, and no longer fail for that. Nothing was done about `expectedBytes`, so the large values' own openings may still be given up and begun again. The real case was not run again.
 
 **Test.** `SlowRecoveryStoriesTest#newEntitiesStartAndSaveWhileLargeValuesAreLoaded` failed before. With 200 values of 200 KB on links of 1 MB/s, openings were given up, and two of 40 new entities saved nothing. With small values all do. That the cause is the same is not proved. The real case is in `verify/cases/openings`.
+
+**Traced later.** The test passed only by its seed: of four seeds, one left 27 of the 40 unsaved. All promises went at once, each seat queued 4 MiB of answers for each peer, and no link moved for 5 s, so the small openings were given up too. A crowd after a pause now begins with eight promises, whose answers tell the size of the heads. All four seeds pass.
