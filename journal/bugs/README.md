@@ -716,6 +716,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1550](W1550-a-slow-check-collapses-its-room.md). A check of 200 ms collapses its room
 - [D1430](D1430-a-dead-nodes-seats-are-repaired-too-late.md). On full cores, a dead node's seats are repaired too late (*open*)
 - [D1400](D1400-a-late-home-is-passed-over.md). A home that is a little late is passed over, and must fetch it all
+- [D1700](D1700-a-node-that-owes-commits-never-rests.md). A node that owes commits never rests
 - [D1581](D1581-a-death-and-a-zone-lose-posts-that-a-slow-home-missed.md). A death and a zone lose posts that a slow home has missed
 - [D1670](D1670-a-burst-on-very-slow-disks-costs-names.md). A burst on very slow disks costs names (*open*)
 - [W1671](W1671-a-signal-is-late-in-a-one-way-cut.md). A signal is late in a one-way cut, beside crashes (*open*)

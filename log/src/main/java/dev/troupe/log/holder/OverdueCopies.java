@@ -31,11 +31,13 @@ final class OverdueCopies {
     final List<Ticket> tickets = new ArrayList<>(2);
     Version highest = Version.NONE;
     boolean endsWithRecords;
+    boolean isThirdCopy;
     long bytes;
   }
 
   private final SequencedMap<Bytes, Owed> byName = new LinkedHashMap<>();
   private long bytes;
+  private int thirdCopies;
 
   /** Returns false if there is no room. */
   boolean add(Ticket ticket) {
@@ -58,6 +60,10 @@ final class OverdueCopies {
     owed.highest = outline.version();
     owed.endsWithRecords = QuorumRound.hasRecords(outline);
     count(owed, round.weight);
+    if (round.lacksCopy() && !owed.isThirdCopy) {
+      owed.isThirdCopy = true;
+      thirdCopies++;
+    }
     byName.put(round.operation.name(), owed);
     return true;
   }
@@ -77,12 +83,18 @@ final class OverdueCopies {
       return List.of();
     }
     bytes -= owed.bytes;
+    thirdCopies -= owed.isThirdCopy ? 1 : 0;
     return owed.tickets;
   }
 
   /** In names. */
   int size() {
     return byName.size();
+  }
+
+  /** How many of its names have a commit that is on only two disks. */
+  int thirdCopies() {
+    return thirdCopies;
   }
 
   void forEach(Consumer<Ticket> action) {

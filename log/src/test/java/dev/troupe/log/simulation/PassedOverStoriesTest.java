@@ -124,6 +124,7 @@ class PassedOverStoriesTest extends RecordsStories {
       rooms.values().forEach(this::post);
       simulation.runFor(ofMillis(500));
     }
+    assertThat(statusOf(holder).seatsMerging()).as("D1700: it is not behind itself").isZero();
     simulation.runFor(ofSeconds(10));
 
     assertThat(asked).noneMatch(LogQuestion.Fetch.class::isInstance).hasSizeLessThan(200);
