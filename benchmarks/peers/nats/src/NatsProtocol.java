@@ -95,8 +95,8 @@ final class NatsProtocol implements Protocol {
       try {
         switch (request) {
           case Request.Say say -> publish(say);
-          case Request.ListMembers(long tag, _) ->
-              client.onNotice(new Notice.Members(tag, List.of(), 0, false));
+          case Request.ListMembers list ->
+              client.onNotice(new Notice.Members(list.tag(), List.of(), 0, false));
           default -> throw new IllegalArgumentException("NATS cannot do " + request);
         }
       } catch (Exception failure) {
@@ -113,7 +113,7 @@ final class NatsProtocol implements Protocol {
     }
 
     private void onSubscribed() throws Exception {
-      client.onNotice(new Notice.SignedIn(rooms));
+      client.onNotice(new Notice.SignedIn(rooms, null));
       for (int i = 0; i < rooms.size(); i++) {
         client.onEvent(new Event.Live<>(rooms.get(i), new Position(1, offsets[i])));
       }
