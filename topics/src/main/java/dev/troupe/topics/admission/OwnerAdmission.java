@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The window holds once a commit is <i>late</i>: that of the request's topic, by the backlog of
  * its replicas, or even the quickest of the node's latest. It is twice as wide for each tenth of a
  * second that this falls short of being late. So a short pause refuses nothing, and neither do slow
- * replicas of other topics. Once all commits have been late, it holds until nothing has been
- * refused for a second.
+ * replicas of other topics. Once all commits have been late, it opens only gradually as some are
+ * quick again, or when nothing has been refused for a second.
  */
 public final class OwnerAdmission {
   /** So much is always admitted. A node that has so little in flight is not late because of it. */
@@ -30,6 +30,9 @@ public final class OwnerAdmission {
   private static final Duration IN_FLIGHT_FOR = Duration.ofMillis(500);
   private static final double RATE_OVER = Duration.ofSeconds(2).toNanos();
   private static final long PERIOD = Duration.ofMillis(100).toNanos();
+
+  /** A wait is forgotten in so many times its length, so the window doubles in 0.4 s at most. */
+  private static final int FADES_IN = 4;
 
   private final AtomicLong inFlight = new AtomicLong();
   private final BriefLock lock = new BriefLock();
@@ -109,8 +112,9 @@ public final class OwnerAdmission {
   private void endPeriod(long now) {
     long length = now - periodBegan;
     rate = rate + (storedInPeriod - rate * length) / Math.max(RATE_OVER, length);
-    if (quickestInPeriod >= ownWait(now)) {
-      ownWait = quickestInPeriod;
+    long remembered = ownWait(now) - Math.min(length, 2 * PERIOD) / FADES_IN;
+    ownWait = Math.max(quickestInPeriod, Math.min(LATE, remembered));
+    if (quickestInPeriod >= remembered) {
       ownWaitAt = now;
     }
     periodBegan = now;

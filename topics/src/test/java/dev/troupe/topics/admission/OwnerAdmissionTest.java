@@ -3,6 +3,8 @@ package dev.troupe.topics.admission;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -11,6 +13,7 @@ class OwnerAdmissionTest {
   private static final long MILLISECOND = 1_000_000;
   private static final int BYTES = 1000;
 
+  private int admittedSoFar;
   private final OwnerAdmission admission = new OwnerAdmission(0);
   private long now;
 
@@ -50,6 +53,37 @@ class OwnerAdmissionTest {
     store(1100, 5);
 
     assertThat(offer(0)).isTrue();
+  }
+
+  /** T1791. A fifth of the commits are slow all along, which refuses nothing before the spell. */
+  @Test
+  void aSlowSpellDoesNotCloseItForAsLongAsSomeCommitsAreSlow() {
+    var open = new PriorityQueue<Commit>(Comparator.comparingLong(Commit::endsAt));
+    assertThat(refusedIn(5000, 0, open)).isZero();
+
+    assertThat(refusedIn(10_000, 1000, open)).isPositive();
+    var _ = refusedIn(5000, 0, open);
+
+    assertThat(refusedIn(5000, 0, open)).isZero();
+  }
+
+  private record Commit(long beganAt, long endsAt) {}
+
+  /** Offers a request in each of so many milliseconds, whose commit takes at least so long. */
+  private int refusedIn(int millis, int leastMillis, PriorityQueue<Commit> open) {
+    int refused = 0;
+    for (int i = 0; i < millis; i++) {
+      if (offer(0)) {
+        long takes = Math.max(leastMillis, ++admittedSoFar % 5 == 0 ? 3000 : 20);
+        open.add(new Commit(now, now + takes * MILLISECOND));
+      } else {
+        refused++;
+      }
+      while (!open.isEmpty() && open.peek().endsAt() <= now) {
+        admission.onStored(BYTES, now - open.remove().beganAt(), now);
+      }
+    }
+    return refused;
   }
 
   @Test
