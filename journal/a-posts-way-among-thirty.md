@@ -1,8 +1,8 @@
 # A post's way among thirty nodes
 
-**Problem.** Thirty machines were bound by CPU. Outside the store, a node's workers took 1.28 cores, the network's loop 0.52, names 0.20 and the machines' tunnel 1.26. The aims were 0.8, 0.3, 0.05 and 0.6. Only that for names was met.
+**Problem.** Thirty machines were bound by CPU. Outside the store, a node's workers took 1.28 cores, the network's loop 0.52, names 0.20 and the machines' tunnel 1.26. The aims were 0.8, 0.3, 0.05 and 0.6. Only that for names was met: run 9 had 1.20, 0.44, 0.04 and about 0.75. A node then sent 37 MB a second in 6,200 packets, and had sent 43.
 
-*Small runs* had four nodes of two cores with 3,500 posts a second each, on a shared virtual Xeon that was otherwise overloaded. Its speed drifts by over 5%, so their figures are frames of a sampled profile, or variants side by side as nodes of one cluster. Each ran once. Runs 7 and 8 are those [on thirty machines](where-the-time-goes.md). They were on different hosts, so their profiles are scaled to give the benchmark's own recorder the same time.
+*Small runs* had four nodes of two cores with 3,500 posts a second each, on a shared virtual Xeon that was otherwise overloaded. Its speed drifts by over 5%, so their figures are frames of a sampled profile, or variants side by side as nodes of one cluster. Each ran once. Runs 7 to 9 are those [on thirty machines](where-the-time-goes.md). They were on different hosts, so run 7's profile is scaled to give the benchmark's own recorder the time of run 8.
 
 ## What a post sends
 
@@ -82,13 +82,16 @@ Where workers serve the loop, the first sleeper had kept its carrier already.
 
 ## Smaller steps
 
-| Step | Cores of a node among thirty |
+Run 9 had all of this page but the kept carriers. Its figures are not scaled, and its hosts ran the recorder 15% faster.
+
+| Step | Its frames among thirty, in cores before and after |
 | --- | --- |
-| A revision outdates a 64th of a shard's copies, so fewer deliveries look up their user | 0.050 to 0.036, measured |
-| A light message carries its weight | 0.012 before; not measured after |
-| A topic looks for paused relays only if it has had one | 0.008 before; not measured after |
-| A key is two strings, and no record | 0.008 to encode before; not measured after |
-| A steady trickle of sign-ins wakes no second worker | 0.012 in the waker before; not measured after |
+| A revision outdates a 64th of a shard's copies, so fewer deliveries look up their user | 0.050; 0.036 |
+| A light message carries its weight | 0.080; 0.064 for all of a message's arrival |
+| A topic looks for paused relays only if it has had one | 0.008; 0 |
+| A key is two strings, and no record | 0.008; 0.005 to encode it |
+| A steady trickle of sign-ins wakes no second worker | 0.023; 0 in the wakers |
+| Names and state nap | 0.026; 0.012 in the loop's wake-ups of protocols |
 
 The weight first took two more bytes. That failed `DoorTest`, in which a congested stream and the door's bound are within 2% of each other. It now rides in the header.
 
@@ -96,11 +99,14 @@ The weight first took two more bytes. That failed `DoorTest`, in which a congest
 
 **No further check was deleted.** The gateway decides by delay and the owner by bytes in flight. `Limit` lists the ten other causes of a refusal, and a node now logs which has applied. Two pace a topic by its readers, and the rest bound a queue or a table. We deleted the one that seemed redundant, for paused relays, and two tests of `OverloadTest` failed: `Pace` ignores a node that stands still, and must. The others have tests of their own, and were not tried.
 
+An owner could [stay closed](bugs/T1791-an-owner-stays-closed-after-a-slow-spell.md) after a slow spell, and a starved node [replaced workers](bugs/R1790-a-worker-at-a-brief-lock-is-replaced.md) that only waited for a lock. Signals still share the live lane with the messages that they must follow, so O4 and W855 stay open.
+
 The heap's shares now sum to 98%, with each port for strangers counted once. For that, four tables got less, and a cache that lies outside the heap left the list. The application's own processes still come on top, so that sum prevents no full heap by itself.
 
 ## What stands in the way
 
 - **The profile is flat.** Of run 8's 1.31 cores of workers, 0.13 are the benchmark's, about 0.25 sign-ins and joins, and 0.17 the JVM's pool. The rest is 55 µs for a post with 19.5 deliveries, in steps of under 0.03 cores. Each runs a few times in a row, on cold code and objects.
 - **A post's 60 ms on thirty machines are mostly its commit.** A stream's round trip was 13.6 ms. A commit took 15 ms at the quickest and 68 on average, by the bytes in flight. A bare echo's p99 was 14 to 28 ms, so those machines cannot show a p99 of 25.
-- **Posts in memory are no nearer to 1.5 times Pekko's capacity.** Two nodes of 4 cores took 900,000 messages a second each on 2.38 cores, or 30 µs a post. The benchmark's own share is a fifth, and no step of the library has over 0.06 cores by itself. The target needs about 20 µs. No peer was run beside it.
+- **Posts in memory are no nearer to 1.5 times Pekko's capacity.** Two nodes of 4 cores took 900,000 messages a second each on 2.38 cores, or 30 µs a post. The benchmark's own share is a fifth, and no step of the library has over 0.06 cores by itself. The target needs about 20 µs. In single short runs at full size, both systems carried 1.85 of 1.9 million, and neither had a p99 of 10 ms at 1.3.
+- **The gate's `busy` takes 74 µs a post at a p99 of 20 ms,** where 55 and 15 are wanted. Its workers fell from 1.26 to 1.15 cores, and the log takes 0.93.
 - **Threads wait beside idle cores** because a virtual core takes 35 to 50 µs to wake, or so we infer from the test above. Only fewer wake-ups help.
