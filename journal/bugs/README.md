@@ -722,5 +722,6 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1671](W1671-a-signal-is-late-in-a-one-way-cut.md). A signal is late in a one-way cut, beside crashes (*open*)
 - [W1672](W1672-a-join-goes-unanswered-in-calm.md). A join or leave goes unanswered in calm
 - [W1760](W1760-a-post-follows-an-interruption.md). A post follows `interrupted`
+- [W1761](W1761-repeated-edits-end-a-node.md). Repeated edits of the leases end a node
 - [R1790](R1790-a-worker-at-a-brief-lock-is-replaced.md). A worker that waits at a brief lock is replaced
 - [T1791](T1791-an-owner-stays-closed-after-a-slow-spell.md). An owner goes on refusing after a slow spell

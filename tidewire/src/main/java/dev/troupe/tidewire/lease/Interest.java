@@ -8,10 +8,13 @@ import java.util.Set;
 
 /**
  * What a lessee has yet to tell one grantor of the users that it holds. That is a numbered series
- * of edits, which are sent until the grantor has applied them.
+ * of edits. Each is sent once, and again only if an answer shows that it was lost. So a grantor
+ * that is behind gets no more work for that.
  */
 final class Interest {
+  /** So many are on their way at most. */
   private static final int MOST_AT_ONCE = 16_384;
+
   private static final int KIND_BITS = 2;
 
   /** What an edit does with its key. */
@@ -31,6 +34,9 @@ final class Interest {
   private int size;
   private long applied;
   private long sent;
+
+  /** The date of the last request that had any edit. */
+  private long sentAt;
 
   /** The grantor had had so many revisions before the oldest open edit was made, or more. */
   private long madeAfter;
@@ -80,29 +86,43 @@ final class Interest {
     open[size++] = key << KIND_BITS | kind.ordinal();
   }
 
-  Edits toSend() {
-    int count = Math.min(size, MOST_AT_ONCE);
-    if (count < size) {
+  /** For the request of that date. */
+  Edits toSend(long date) {
+    int from = (int) (sent - applied);
+    int to = Math.min(size, MOST_AT_ONCE);
+    if (to < size) {
       unsentAfter = madeAfter;
     }
-    sent = applied + count;
-    List<Long> edits = Arrays.stream(open, 0, count).boxed().toList();
-    return new Edits(series, applied, edits, applied + size, madeAfter);
+    sentAt = to > from ? date : sentAt;
+    sent = applied + to;
+    List<Long> edits = Arrays.stream(open, from, to).boxed().toList();
+    return new Edits(series, applied + from, edits, applied + size, madeAfter);
   }
 
-  /** Returns false if the grantor has lost edits, so that another series must begin. */
-  boolean onApplied(long ofSeries, long count) {
-    if (ofSeries != series || count == applied) {
+  /**
+   * Returns false if the grantor has lost edits that it had applied, so that another series must
+   * begin.
+   *
+   * @param date of the last request that the grantor has had
+   */
+  boolean onApplied(long ofSeries, long count, long date) {
+    if (ofSeries != series) {
       return true;
     }
     if (count < applied) {
       return false;
     }
-    int done = (int) (count - applied);
-    size -= done;
-    open = Arrays.copyOfRange(open, done, done + Math.max(16, size));
-    applied = count;
-    madeAfter = count == sent ? unsentAfter : madeAfter;
+    if (count > applied) {
+      int done = (int) (count - applied);
+      size -= done;
+      open = Arrays.copyOfRange(open, done, done + Math.max(16, size));
+      applied = count;
+      madeAfter = count == sent ? unsentAfter : madeAfter;
+    }
+    if (count > sent || (count < sent && date - sentAt >= 0)) {
+      sent = count;
+      unsentAfter = madeAfter;
+    }
     return true;
   }
 

@@ -107,7 +107,7 @@ final class Lessee {
       Source source = sources.get(node.name());
       if (source == null || !source.pid.node().equals(node.id())) {
         if (greets) {
-          var edits = new Interest(++series).toSend();
+          var edits = new Interest(++series).toSend(date);
           leases.greet(node.name(), new Renew(self.pid(), date, null, 0, edits));
         }
       } else if (renews || (greets && now - source.until >= 0) || isDue(source)) {
@@ -155,7 +155,7 @@ final class Lessee {
     } else if (grant.after() > source.heard) {
       source.wholeSince = now;
     }
-    if (!source.interest.onApplied(grant.series(), grant.applied())) {
+    if (!source.interest.onApplied(grant.series(), grant.applied(), grant.askedAt())) {
       source.interest = new Interest(++series);
       cover(name, source);
     }
@@ -252,7 +252,7 @@ final class Lessee {
   private void renew(Source source, long date) {
     source.lacksAUser = false;
     source.pid.send(
-        new Renew(self.pid(), date, source.pid, source.heard, source.interest.toSend()));
+        new Renew(self.pid(), date, source.pid, source.heard, source.interest.toSend(date)));
   }
 
   /** No two rounds of requests have the same date, however coarse the clock is. */
