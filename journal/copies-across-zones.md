@@ -27,7 +27,7 @@ By itself, this rule saves the posts in each story of D1581, also at 4 ms a row 
 | Nine nodes. One takes 8 s a sync from second 5, another dies at 20, and a zone at 30 | 181 of 43,875 | 0 of 42,916, on half the cores |
 | The same with the zone at 95 | 0 of 351,353 | 0 of 352,235 |
 
-The runs on nine nodes fail their audits on both builds, since groups that have lost three seats stop. With syncs of 1.5 s and the zone at 95, which is `shapes/zone-beside-a-slow-replica.json`, the old build passed.
+Those runs on nine nodes failed their audits on both builds, since groups that have lost three seats stop. With syncs of 1.5 s and the zone at 95, the old build passed.
 
 **What it costs.** A stalled lone home now costs two more requests for each commit, where it cost none once it was passed over. In the story of five slow disks, six seeds give 3.17 to 3.84 requests a commit, and the test's one seed is below its limit of 3.4. We guessed that all seats were being taken for stalled at once, and excused them while most are silent. That gave 3.33 to 3.55, and 3.16 to 3.61 if seats that are far behind were excused too, so neither was kept. The requests came from single seats that stalled.
 
@@ -48,8 +48,11 @@ A silent node keeps its seats for 45 s. That stays: a restart takes up to 28 s, 
 In the eighth run on thirty machines, about 1% of the shards lost their majority with the zone, 90 s after the first death. The heirs had begun at 45 s. Most needed 25 to 30 s, and a starved one had ended none of its merges after 45. A shard has about 20,000 names, so three sources made 120 pages in a row. Each took a few milliseconds of work and waited about 250 ms, in three queues that the spares' repairs kept full. The heirs of shared state had caught up after about 10 s.
 
 - **Pages double while they take under a second,** up to 4,096 names or 1 MiB, which makes about 20 of them. The writer still takes 512 names a job. In the simulator, an heir with 12,000 names and 300 ms for each message votes within 10 s, and did not before.
-- **A node that says it is sick is the last choice of its zone** for a seat. Its own seats stay.
+- **A node that says it is sick is the last choice of its zone** for a seat. Its own seats stay. `shapes/zone-beside-a-slow-replica.json` lost six groups or more while the slow node became their heir, and passed its one run once that node was known to be sick.
+- **An heir's fetch is charged what its log has ever weighed, at most.** Offsets begin far from 0, so each name had been charged 128 kB of a window of 4 MiB. Only 32 were fetched at a time, or about 200 a second on thirty machines, where an heir has 20,000. In the simulator it is now over 200 at a time.
 - Comparing with all sources at once was not built. A source's floor must be raised before the next source's entries are taken, or a swept name could come back.
+
+The ninth run had the growing pages, and eight hosts that lost 3 to 5 cores. Judged by `Merges.copying`, sound heirs had ended their urgent merges 60 to 65 s after the death. Starved nodes ended hardly any merge, and rooms were again given up after the zone. No node could be taken for sick in that build ([D1700](bugs/D1700-a-node-that-owes-commits-never-rests.md)). To begin at 35 s would give a sound heir slack that it has, and a starved one too little, so the 45 s stay. The gauge `saved.shards.merging` also counts homes that vote and still fetch blocks.
 
 ## Telling of a loss
 

@@ -21,8 +21,8 @@
 
 **What has changed since.** [No post hangs on a repair](../copies-across-zones.md) unless two seats had failed when it was made. A slow home gets its commits late and in order, spares hand over in pages, and groups that have lost a seat go first. The story at 2 and 4 ms a row was lost because the urgent jobs stood in one queue behind the others. It is now kept, with 100 rooms where it had 400.
 
-An heir's merge now takes [a sixth of the round trips](../copies-across-zones.md#how-soon-an-heir-votes), and a sick node is not chosen as heir. On nine real nodes, one of which took 8 s a sync, groups had stopped when a zone died 75 s after a node.
+An heir's merge now takes [a sixth of the round trips](../copies-across-zones.md#how-soon-an-heir-votes), and a sick node is not chosen as heir. On nine real nodes, one of which took 8 s a sync, groups had stopped when a zone died 75 s after a node. That run now passes. An heir also fetched only 32 names at a time, since each was taken to weigh 128 kB.
 
-**Why it is open.** Nobody has yet seen the seats replaced within 75 s on thirty machines. An heir that is slow without saying so keeps its place.
+**Why it is open.** On thirty machines, sound heirs now seem to vote 60 to 65 s after the death, but no run has had all seats replaced in time. The last two changes have not run there. An heir that is slow without saying so keeps its place.
 
 **Test.** `PassedOverStoriesTest`, `SteadyStoriesTest` and `ReplicaPlacementTest` have the rules. None shows what is open.

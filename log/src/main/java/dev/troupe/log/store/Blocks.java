@@ -268,7 +268,9 @@ public final class Blocks {
     long ofRecord =
         Math.max(above.bytesBefore() / above.after(), above.weight() / Math.max(1, above.count()));
     long records = Math.min(gap.through() - gap.after(), REPAIR_BYTES);
-    return Math.min(ofRecord * records, REPAIR_BYTES + Math.max(ofRecord, above.weight()));
+    long ofAnswer = REPAIR_BYTES + Math.max(ofRecord, above.weight());
+    // A gap from offset 0 on has no more than the log ever had, however high its first offset is.
+    return Math.min(Math.min(ofRecord * records, above.bytesBefore()), ofAnswer);
   }
 
   public Fetched read(int shard, Fetch fetch, Cutoff cutoff, boolean isOfRoster) {

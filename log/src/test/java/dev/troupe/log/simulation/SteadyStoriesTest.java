@@ -227,6 +227,30 @@ class SteadyStoriesTest extends RecordsStories {
     simulation.runUntil(ofSeconds(10), () -> protocol.condition().withoutVote() == 0);
   }
 
+  /** D1430. A log's first offset is far from 0, which says nothing of its size. */
+  @Test
+  void anEmptyHomeFetchesManyShortHistoriesAtOnce() {
+    cluster = new SimulatedCluster(simulation, 1, ofMinutes(10), this::declare);
+    start(3);
+    List<HeldLog> logs = openMany(1_000);
+    postWheneverStored(logs, 100, ofMillis(200));
+    cluster.machine(2).crash();
+    cluster.machine(2).emptyDisk();
+    int[] open = {0, 0};
+    link.watch(
+        message -> {
+          open[0] += message instanceof LogMessage.Asked ? 1 : 0;
+          open[0] -= message instanceof LogMessage.Replied ? 1 : 0;
+          open[1] = Math.max(open[0], open[1]);
+        });
+
+    cluster.machine(2).start();
+    simulation.runUntil(ofSeconds(60), () -> open[1] > 0);
+    awaitCalm(logs);
+
+    assertThat(open[1]).isGreaterThan(200);
+  }
+
   /** D1265. */
   @Test
   void theKeysOfOpeningsWaitForSeatsThatAreBehind() {
