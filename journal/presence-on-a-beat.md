@@ -20,7 +20,7 @@ The first three were measured only together. Each figure is one run, in cores a 
 | Eight nodes in one JVM on four cores, with those rates; the first three changes | 0.184 | 0.109 |
 | The same: a write of a list, p50 and p99 | 21 and 62 ms | 33 and 56 ms |
 | The same: an entry of presence | 86 and 161 ms | 149 and 259 ms |
-| Thirty machines; all four, beside others' changes | 0.31 to 0.34 | 0.19 |
+| Thirty machines; all four, beside others' changes | 0.31 to 0.34 | 0.19, and 0.25 in a later run on starved hosts |
 
 **Not built.** Presence off the disk would gain nothing now, since it shares the lists' syncs, and its homes would have to be told again after a crash. Presence only for watched users would remove nine tenths of it in this workload, but not in a chat where everybody has friends, and push asks about anybody.
 
@@ -37,6 +37,8 @@ So two weaker promises stay. An entry costs about a tenth of a sign-in, and no r
 | A clerk keeps its promise after a stale answer | The next try takes one round at the clerk in place of 3.5. That is counted, and not timed |
 | A node of a large cluster has 64 writes of records open for each member | 512 at 30 ms a round allowed what thirty machines reached |
 | The set-up's waves of sessions do not wait for presence, and a crowd's presence does not linger | Each wave had waited for a second of calm, and then for its presence |
+
+The last three rows have had one run on thirty machines, of which eight were starved of their cores, so it shows no gain. Its sessions took 40 to 57 s, against 45 to 52. **Its memberships took 200 s.** A starved node's clerk had 50,000 imports in its mailbox, out of the 123,000 that all nodes keep open. So a crowd goes at the pace of its slowest clerk, and dealing them out puts some on every slow machine.
 
 **Tried and dropped.** A clerk that waits with its save until a quarter of its users are ready. Five nodes in one JVM took 279, 256, 272, 259, 233 and 223 µs for an import, without it in the first, third and last two runs. That is the compiler's progress and no gain. On full cores the batches fill by themselves.
 
