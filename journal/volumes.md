@@ -49,7 +49,7 @@ A pass over a shard appends each name's payloads to its stripe's *volume*, in th
 | and two families, no compression, the sync on another thread | 0.20 | 0.058 | 0.11 | 1,080 | 1.03 | 2.7 |
 | and packed entries, rounds of a minute, a prefetch for sealing | 0.16 | 0.021 | 0.09 | 684 | 0.76 | 3.8 |
 | and copies of the newest outlines, and cheaper decoding; records had lost their copies | 0.15 | 0.019 | 0.09 | 679 | 0.75, and 0.8 for records | 4.8 |
-| The same with room for those, and a heap of 26 GB for 16, as in `thirty` | 0.14 | 0.022 | 0.12 | 680 | 0.58 | 4.7 |
+| The same with room for those, and a heap of 26 GB for 16 | 0.14 | 0.022 | 0.12 | 680 | 0.58 | 4.7 |
 
 The third row's changes were not measured apart, nor were the fourth's. The writer's last figures include a prefetch that the real seat already had.
 
@@ -60,6 +60,17 @@ The third row's changes were not measured apart, nor were the fourth's. The writ
 | No comparison after a restart for a log that has deleted nothing | It had taken 3.1 of a node's 60 core-seconds. Four cold nodes of two cores were live after 28.8 s for 29.8, once each, with the profiler |
 | A count in place of a list of answers; the backlog measured each 80 ms | Not measured. By the profile of thirty machines, at most 0.03 cores |
 | [Small commits as one array](../experiments/packed-commits) | At one or two commits a message, encoding and decoding took 15.6% of the log's thread for 15.0%. It is not in the product |
+
+**At full size,** once each. The third column was taken before the copies had room, and on a run with eight starved hosts.
+
+| Cores a node on thirty machines, in calm | `d9cf6ba9` | Volumes alone | With all the steps above | Aim |
+| --- | --- | --- | --- | --- |
+| The store with RocksDB | 0.92 | 0.91 | 0.63 | 0.35 |
+| of it sealing and RocksDB's threads | 0.41 | 0.45 | 0.23 | |
+| The log's thread | 0.41 | 0.43 | 0.43 | 0.2 |
+| MB a second to disk, roughly | 70 | 80 | 45 | |
+
+Of the 0.63, reads of rows that had no copy took 0.13: those nodes have heaps of 17 GB, and a sixteenth of that was too little. The store now takes a twelfth, which was not measured there. In `busy` a post went from 81.7 to 74.3 µs and its p99 from 23.8 to 20.1 ms, with others' changes too. The store's threads fell from 0.70 to 0.61 cores of that.
 
 ## Keys
 
@@ -73,6 +84,7 @@ A post without a position makes its room read all stored keys. They now come fro
 - **That a stripe could wait for its own sync.** On a busy disk, reads and then commits stood behind it.
 - **That a `ByteBuffer` reads packed numbers quickly.** They made decoding dearer than before, until an array took its place.
 - **That a run expires as a whole.** A quiet room's run may span months, so what has expired is cut off it.
+- **That the rest of a trimmed run could be left to expire.** Its old extent also had the posts that stay, so an erasure missed them (D1940).
 - **That two stories were broken by the new timing.** Both passed only by their seeds, before it too. One was [S768](bugs/S768-openings-are-given-up-on-slow-links.md). In the other, all disks are slow at once, and a commit took 3.15 to 3.48 requests over four seeds, where the test allows 3.4.
 
 ## Not built
@@ -86,4 +98,6 @@ A post without a position makes its room read all stored keys. They now come fro
 
 - **The log's thread** spends its time on cold objects: about ten for each commit on the holder, twice, and five messages for each seven commits among thirty nodes. No part is over a sixth of it. Halving it needs fixed partners, or a table in place of a holder's objects.
 - **The writer** takes 2.2 µs a commit in `busy`, most of it misses of the cache, since each shard has chunks of its own. One ring for all would spare those, and halve the round.
+- **Large posts.** `shapes/large-posts --durable` carries 42% of its load: 100 MB a second at 460 µs a post. A head's row has the newest block, and with 4.5 kB a post a round lasts seconds, so most posts pass through RocksDB after all, and their rows are too large for copies. The newest block's payload would have to lie in a volume too. Then the writer and the readers of heads must read volumes, while a stripe moves them. It was not compared with `d9cf6ba9`.
+- **The shards' monitors** are inflated, and with compact object headers each first entry calls the runtime: 0.02 cores on thirty machines. Other locks would spare that.
 - **A restart of all** is bound by CPU on two cores: the store takes a third, mostly in three scans for merges and a read for each promise, and the compilers a quarter.

@@ -39,6 +39,10 @@ final class EntryLayout {
 
   private static final int MOST_FIXED_BYTES = 32 * PackedOutput.MOST_BYTES_A_NUMBER + Upkeep.BYTES;
 
+  /** The flags, two ballots, three random numbers and six packed ones. */
+  private static final int MOST_BYTES_BEFORE_RECORDS =
+      1 + 7 * Long.BYTES + 6 * PackedOutput.MOST_BYTES_A_NUMBER;
+
   private EntryLayout() {}
 
   static int mostBytes(SeatEntry entry) {
@@ -208,6 +212,15 @@ final class EntryLayout {
     var earlier = new Epoch.Ended[count];
     Arrays.setAll(earlier, _ -> new Epoch.Ended(in.getLong(), in.getPacked(), in.getPacked()));
     return new Epoch(id, era, number, began, in.getPacked(), List.of(earlier));
+  }
+
+  /** Enough of it for {@link #readOutline}, which needs no records. */
+  static byte[] outlinePartOf(Bytes entry) {
+    boolean isShort = !has(entry.get(0), HAS_STATE | REMINDS);
+    var part =
+        new byte[isShort ? Math.min(entry.length(), MOST_BYTES_BEFORE_RECORDS) : entry.length()];
+    entry.asBuffer().get(part);
+    return part;
   }
 
   /** Only of this layout. */

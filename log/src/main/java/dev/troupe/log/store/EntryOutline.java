@@ -52,7 +52,7 @@ public record EntryOutline(
 
   /** Of what {@link EntryLayout} has encoded. */
   public static EntryOutline of(Bytes entry) {
-    return EntryLayout.readOutline(new PackedInput(entry.toArray(), 0));
+    return EntryLayout.readOutline(new PackedInput(EntryLayout.outlinePartOf(entry), 0));
   }
 
   static int hash(int soFar, long dueMillis, long periodMillis) {
