@@ -31,6 +31,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 **Membership**
 - [One history of views](one-history-of-views.md): consensus when any disk may be old.
 - [Founding a cluster once](founding-a-cluster-once.md): why empty disks never make a second one.
+- [Rolling upgrades](rolling-upgrades.md): a version in the view, which an operator raises.
 - [Tools for stored data](tools-for-stored-data.md), and [one command for lost disks](one-command-for-lost-disks.md).
 - [Replacing a machine](replacing-a-machine.md) that may still be running, and keeping fencing tokens from falling.
 - [Moving seats](moving-seats.md): changing a group without losing its majority.

@@ -6,6 +6,15 @@
 
 The seats already answered pages of names, for the export's scanner. The command asks a majority for one page at a time, and holds no more than that. A name that only some of them have is read, since a seat may have missed a clear.
 
+`verify/cases/operate/run million` lists a million records with a heap of 24 MB, beside 1,000 posts a second, on eight cores of a busy machine. Four calm phases alternate with four listings.
+
+| | One list | Posts' p99 in calm, ms | While listing, ms |
+| --- | --- | --- | --- |
+| As fast as it can | 13 s | 2.2; 1.5; 1.6; 2.7 | 4.7; 2.5; 62; 3.2 |
+| Resting four times as long as a page took | 43 s | 22.4; 2.8; 1.5; 2.1 | 6.3; 2.6; 1.9; 19.5 |
+
+The first failed the case, so the command rests. The median is 0.95 ms with and without it. The machine's own noise is as large as any effect that is left, so a small one is not ruled out.
+
 ## Showing and replacing
 
 | Option | Verdict |
@@ -25,3 +34,5 @@ An entity that saves all the time can outbid the write. The command then says th
 | Read the seats, and call the exporter beside its usual work | Chosen (`Reexport`). It writes nothing, wakes no quiet room, and reports to the operator's terminal |
 
 Its price is order: an old copy of a post can reach the archive after the owner has exported the post's deletion. So a topic is done only once the notices since its start have been exported again too.
+
+`verify/cases/operate/run archive` fills an emptied archive of 300 rooms while posts are made and deleted and a node is killed. It exported 10,606 posts again in 21 s and pushed none again, and the archive's 13,428 posts then equalled the history.

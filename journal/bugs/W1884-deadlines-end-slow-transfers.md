@@ -6,6 +6,8 @@
 
 **Fix.** A client may ask for long messages in pieces. The server says `receiving` during a slow upload, extends the time to sign in, and counts pongs as progress. A client gives up an answer only after a ping has shown that the link is clear. The server API's idle time counts progress in both directions.
 
+On real nodes, a post of 21 KB at 6 kbit/s was then accepted in 49 s, and one during a replay at 64 kbit/s in 46 s.
+
 **Kept.** The server API refuses a post with a key that took 7 seconds to arrive, since its room might have forgotten the key.
 
 **Tests.** `SlowLinkTest`, and the two cases under W1884 in `client.test.js`, which both clients run.

@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -134,7 +135,9 @@ class SlowLinkTest {
   private List<String> readUntil(String wanted) throws IOException, InterruptedException {
     var in = new DataInputStream(socket.getInputStream());
     var heard = new ArrayList<String>();
+    var deadline = Instant.now().plus(PATIENCE);
     while (heard.isEmpty() || !heard.getLast().contains(wanted)) {
+      assertThat(Instant.now()).as("waiting for " + wanted).isBefore(deadline);
       int kind = in.readUnsignedByte();
       int length = in.readUnsignedByte();
       byte[] content = in.readNBytes(length == 126 ? in.readUnsignedShort() : length);
