@@ -7,7 +7,7 @@ enum Discarding {
   /** Somebody waits for them to be gone. */
   ERASED(Duration.ZERO),
 
-  /** Other seats keep them, and this one would not hear if they were erased. */
+  /** They are kept elsewhere, and this copy would stay if they were erased. */
   DROPPED(Duration.ofMinutes(5)),
 
   /** Most volumes are empty by then, and need no work. */

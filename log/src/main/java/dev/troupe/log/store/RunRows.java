@@ -114,10 +114,13 @@ final class RunRows {
     }
   }
 
-  /** Its blocks up to an offset have expired, and its last has not. */
+  /**
+   * Its blocks up to an offset have expired, and its last has not. The old place is wiped, since
+   * nobody would look there if one of the others were erased.
+   */
   void trim(byte[] key, byte[] stored, long through) {
     List<Block> kept = blocksOf(stored, true).stream().filter(it -> it.last() > through).toList();
-    delete(key, stored, Discarding.EXPIRED);
+    delete(key, stored, Discarding.DROPPED);
     add(key, plain(kept));
   }
 

@@ -159,6 +159,27 @@ class VolumesTest {
 
   @Test
   void soDoesTheBeginningOfARunWhoseEndIsKept() throws IOException {
+    expireTheFirstThreeOfARun();
+
+    tidy(NOW + Duration.ofDays(1).toMillis());
+
+    assertThat(filesWith(BRIEF, 3)).isEmpty();
+    assertThat(read(BRIEF)).hasSize(47);
+  }
+
+  /** D1940. */
+  @Test
+  void aRecordThatIsRewrittenLeavesNoCopyWhereItsRunWasBeforeItWasCut() throws IOException {
+    expireTheFirstThreeOfARun();
+
+    blank(BRIEF, 10);
+    tidy(NOW);
+
+    assertThat(filesWith(BRIEF, 10)).isEmpty();
+    assertThat(read(BRIEF)).hasSize(47);
+  }
+
+  private void expireTheFirstThreeOfARun() {
     for (long number = 1; number <= 50; number++) {
       SeatEntry entry = Histories.entry(BRIEF, number);
       Chain chain = requireNonNull(entry.head().chain());
@@ -174,11 +195,6 @@ class VolumesTest {
     tidy(NOW);
     var week = new KeptLimits(Duration.ofDays(7).toMillis(), KeptLimits.UNLIMITED);
     entries().expiries().expireSome(new Cutoff(NOW, List.of(new Cutoff.Rule(BRIEF, week, true))));
-
-    tidy(NOW + Duration.ofDays(1).toMillis());
-
-    assertThat(filesWith(BRIEF, 3)).isEmpty();
-    assertThat(read(BRIEF)).hasSize(47);
   }
 
   @Test
@@ -207,7 +223,7 @@ class VolumesTest {
     post(LASTING, 499);
     post(LASTING, 500);
 
-    blank(offset);
+    blank(LASTING, offset);
     restart();
     tidy(0);
 
@@ -231,7 +247,7 @@ class VolumesTest {
     restart();
     assertThat(read(LASTING)).isEqualTo(Histories.blocksThrough(LASTING, 500));
 
-    blank(3);
+    blank(LASTING, 3);
     tidy(0);
 
     assertThat(filesWith(LASTING, 3)).isEmpty();
@@ -239,8 +255,8 @@ class VolumesTest {
     assertThat(entries().usedBytes()).isEqualTo(used - payload(LASTING, 3).length);
   }
 
-  private void blank(long offset) {
-    LogSlot slot = entries().slot(0, LASTING);
+  private void blank(Bytes name, long offset) {
+    LogSlot slot = entries().slot(0, name);
     entries().blocks().rewrite(slot, offset - 1, offset, Block::withoutPayloads);
     entries().write(slot);
     entries().writeChanges();
