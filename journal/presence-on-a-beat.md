@@ -26,7 +26,7 @@ The first three were measured only together. Each figure is one run, in cores a 
 
 **What stands in the way of 0.08.** A node still gets about 1,700 frames a second, by count, and each costs some 30 µs with cold caches. Over 700 belong to the lists: a write goes to three homes, and a removal first asks them. With 29 peers those share a message only if a join waits for 100 ms more. Merging takes 0.024 cores, the syncs 0.024, waking 0.028 and decoding 0.013. Nothing else is over 0.012.
 
-So two weaker promises stay. An entry costs about a tenth of a sign-in, and no recovery has that to spare, so a crowd's presence still waits for up to 20 s. And a write beside a late home may still take 2.3 s, since that budget is what keeps a flow of any writes from doubling.
+So two weaker promises stay. An entry costs about a tenth of a sign-in, and no recovery has that to spare, so a crowd's presence still waits for up to 20 s. By count it may take longer after the loss of a zone, since only 512 entries are on their way beside other writes, which is about 7,000 a second. That was not measured. And a write beside a late home may still take 2.3 s, since that budget is what keeps a flow of any writes from doubling.
 
 ## Joins and the set-up
 
