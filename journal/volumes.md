@@ -36,7 +36,7 @@ A pass over a shard appends each name's payloads to its stripe's *volume*, in th
 
 **Purges.** Heads and strays still have texts, so RocksDB's family of those is compacted when one must go: at most every five minutes, and for at most a twentieth of the time. With very much saved state that takes longer than the manual's 15 minutes: by calculation from about 10 GB a node. Blob files are no longer written, since one stays until all its values are gone. So large saved states are now copied by compactions. That cost was not measured.
 
-**Old folders.** The first start moves all rows but runs into a family of their own, in batches that a crash may interrupt. Old runs are read where they are, and expire there.
+**Old folders.** The first start moves all rows but runs into a family of their own, in batches that a crash may interrupt. Old runs are read where they are, and expire there. The first purge copies all of them, as does each later one that concerns an old run, so it needs as much free room and does not begin without.
 
 ## What each step gained
 

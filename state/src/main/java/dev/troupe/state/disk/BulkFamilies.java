@@ -157,8 +157,13 @@ final class BulkFamilies {
     }
   }
 
-  /** See {@link Table#purge}. A blob file stays until all of its values have left it. */
-  void purge(RocksDB database, boolean withPiledUp, CompactRangeOptions how)
+  /**
+   * See {@link Table#purge}. A blob file stays until all of its values have left it.
+   *
+   * @param freeBytes it fails, after all else, if that is no room for a copy of the rows that pile
+   *     up
+   */
+  void purge(RocksDB database, boolean withPiledUp, long freeBytes, CompactRangeOptions how)
       throws RocksDBException {
     try (var flush = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
       database.flush(flush, handles);
@@ -167,6 +172,14 @@ final class BulkFamilies {
       database.compactRange(family, null, null, how);
     }
     if (withPiledUp || database.get(handles.getLast(), HAS_MOVED) != null) {
+      long needed =
+          database.getLongProperty(handles.getFirst(), "rocksdb.live-sst-files-size")
+              + database.getLongProperty(handles.getFirst(), "rocksdb.live-blob-file-size");
+      if (needed > freeBytes) {
+        throw new RocksDBException(
+            "it needs %d MiB of free room, to copy what an earlier version has stored"
+                .formatted(Math.ceilDiv(needed, MIB)));
+      }
       var all = MutableColumnFamilyOptions.builder().setBlobGarbageCollectionAgeCutoff(1);
       database.setOptions(handles.getFirst(), all.build());
       database.compactRange(handles.getFirst(), null, null, how);

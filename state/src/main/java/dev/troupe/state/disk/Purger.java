@@ -4,17 +4,23 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Does the {@linkplain Table#purge purges} of one open database, on a thread that lives while some
  * are due. Those that wait together are one compaction. Thread-safe.
  */
 final class Purger implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Purger.class);
+
   /** From the beginning of one to that of the next. */
   private static final long LEAST_PERIOD_NANOS = Duration.ofMinutes(5).toNanos();
 
@@ -25,6 +31,7 @@ final class Purger implements AutoCloseable {
 
   private final RocksDB database;
   private final BulkFamilies families;
+  private final LongSupplier freeBytes;
   private final CompactRangeOptions options =
       new CompactRangeOptions()
           .setExclusiveManualCompaction(false)
@@ -35,7 +42,8 @@ final class Purger implements AutoCloseable {
   private boolean isClosed;
   private long mayBeginAt = System.nanoTime();
 
-  Purger(RocksDB database, BulkFamilies families) {
+  Purger(RocksDB database, BulkFamilies families, LongSupplier freeBytes) {
+    this.freeBytes = freeBytes;
     this.database = database;
     this.families = families;
   }
@@ -56,9 +64,12 @@ final class Purger implements AutoCloseable {
     while (awaitNext() instanceof Wish wish) {
       long began = System.nanoTime();
       try {
-        families.purge(database, wish.withPiledUp, options);
+        families.purge(database, wish.withPiledUp, freeBytes.getAsLong(), options);
         wish.done.complete(true);
       } catch (RocksDBException failure) {
+        LOG.atLevel(options.canceled() ? Level.DEBUG : Level.WARN)
+            .log(
+                "Deleted messages stay in the files of the logs for now: {}", failure.getMessage());
         wish.done.completeExceptionally(failure);
       }
       synchronized (this) {

@@ -146,6 +146,20 @@ class DamagedFilesTest {
     }
   }
 
+  @Test
+  void aPurgeDoesNotBeginToCopyWhatItHasNoRoomFor() throws Exception {
+    Path directory = folder.resolve("logs");
+    writeAsOfFormat10(directory, Map.of("b".getBytes(UTF_8), new byte[10_000]));
+    var families = new BulkFamilies((byte) 's');
+
+    try (var options = BulkFamilies.newOptions();
+        var database = families.open(options, directory.toString());
+        var purger = new Purger(database, families, () -> 5_000)) {
+      assertThatThrownBy(purger.purge(true)::get).hasMessageContaining("needs 1 MiB of free room");
+      assertThat(database.getLongProperty("rocksdb.num-blob-files")).isOne();
+    }
+  }
+
   private static List<Path> filesWith(byte[] bytes, Path directory) throws IOException {
     List<Path> found = new ArrayList<>();
     try (var files = Files.newDirectoryStream(directory)) {
