@@ -70,7 +70,7 @@ The third row's changes were not measured apart, nor were the fourth's. The writ
 | The log's thread | 0.41 | 0.43 | 0.43 | 0.2 |
 | MB a second to disk, roughly | 70 | 80 | 45 | |
 
-Of the 0.63, reads of rows that had no copy took 0.13: those nodes have heaps of 17 GB, and a sixteenth of that was too little. The store now takes a twelfth, which was not measured there. In `busy` a post went from 81.7 to 74.3 µs and its p99 from 23.8 to 20.1 ms, with others' changes too. The store's threads fell from 0.70 to 0.61 cores of that.
+Of the 0.63, reads of rows that had no copy took 0.13: those nodes have heaps of 17 GB, and a sixteenth of that was too little. The store now takes a twelfth, which was not measured there. In `busy`, from volumes alone to all steps, a post went from 81.7 to 74.3 µs and its p99 from 23.8 to 20.1 ms, with others' changes too. The store's threads fell from 0.70 to 0.61 cores of that.
 
 ## Keys
 
