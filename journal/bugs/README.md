@@ -725,4 +725,5 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1761](W1761-repeated-edits-end-a-node.md). Repeated edits of the leases end a node
 - [R1790](R1790-a-worker-at-a-brief-lock-is-replaced.md). A worker that waits at a brief lock is replaced
 - [T1791](T1791-an-owner-stays-closed-after-a-slow-spell.md). An owner goes on refusing after a slow spell
+- [T1850](T1850-listing-topics-throws-before-the-logs-are-in-use.md). Listing a shard's topics throws before the logs are in use
 - [D1940](D1940-an-erased-text-stays-where-its-run-was-cut.md). An erased text stays where its run was before it was cut
