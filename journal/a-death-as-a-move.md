@@ -34,4 +34,4 @@ One run each, with the same seeds and a trained cache.
 
 ## What is not covered
 
-Most simulated runs last less than 20 s, and so have only the long terms. The model of the names has one term.
+Most stories last less than 20 s, and so have only the long terms. With 1 s in place of the 20, 30 fresh seeds each of the scenarios `names`, `stack` and `topics` passed. The model of the names has one term.

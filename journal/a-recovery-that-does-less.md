@@ -70,5 +70,78 @@ One death through WebSockets, with six nodes on six cores of a busy machine, was
 
 ## Not built
 
-- **A death as a move** needs leases of 1.9 s. Staggered full collections of 1 s have already caused signals, and starved nodes could not be compared in the time. A grace without shorter leases would leave under a second of the promised five, which the signals of a zone have used up before.
+- **A death as a move** was [built later](a-death-as-a-move.md).
 - **Ending a post's wait for its room with its ticket.** It waits for 10 s, and its asker for 3. A search ends with its last sender, so a line of over 3 s might never be passed. That needs a test under load.
+
+## A second count
+
+The same small death, with plain clients and pauses of 8 ms, cost a survivor 5.6 to 6.4 CPU-seconds above calm for 41,000 sessions. A small `quiet-rooms` cost 6.5 for 21,000 sessions with eight rooms each, and 12,500 rooms.
+
+| CPU, s | The small death | The small `quiet-rooms` |
+| --- | --- | --- |
+| The compilers | **2.1 to 2.4** | **2.1** |
+| The workers, a fifth of it for the benchmark's clients | 1.0 to 2.4 | 1.3 |
+| The collector: pauses; refinement | 0.7; 0.45 | 0.66; 0.41 |
+| Presence, afterwards | 0.9 | 0.5 |
+| Names | 0.25 | 0.6 |
+
+A session takes about eight tasks, allocates 14 kB on the workers and keeps 1.1 kB in some 25 objects, with its share of its forwarder. No method of the project has more than 2% of the workers' part. So what gained was to move work in time: [a death as a move](a-death-as-a-move.md), and the compiler.
+
+### The compiler
+
+A recovery made 420 optimised methods, a quarter of them again after 88 traps. Most are called some ten thousand times more, and take 6 ms each to compile.
+
+| On the small death | Result |
+| --- | --- |
+| Thresholds of the optimising compiler five times higher | It took 0.6 s less, and the workers 1.1 s more |
+| No type speculation, less inlining and fewer loop passes | No gain |
+| `AOTCompileEagerly` | As many first compilations in the recovery |
+| **A niceness of 19 from the kill on** | All were live after 6.5 s, with a worst second of 324 ms. Without it, and with a profiler on one node, 8.2 s and 668 ms |
+
+So the compiler is set aside while a crowd is less than six seconds old. That takes `CAP_SYS_NICE`, since an ordinary process cannot take a niceness back, and a compiler that is starved for good can keep a cold node overloaded. **The gate and thirty machines run as root and so have it. A pod has it only if it is given it.**
+
+### The collector
+
+A breakpoint of the profiler on `G1BarrierSetRuntime::write_ref_field_post_entry`, with `G1UpdateBufferSize=32`, samples who dirties a card. The small death dirtied 800,000, at about 1 µs each.
+
+| Written to | Cards, in thousands |
+| --- | --- |
+| The mailboxes of surviving sessions and forwarders | 163 |
+| The supervisor's tables and links | 111 |
+| The benchmark's clients | About 100 |
+| The table of `Blockages` | About 22 |
+| The rest, at under 20 each | About 400 |
+
+A death as a move spares the first. The supervisor's chained table wrote to every child when it doubled, which `five` makes it do, and is now an `Index`. Its gain was not measured apart.
+
+| Side by side in one cluster | The collector in the recovery, s | Pauses in calm; in the recovery, ms |
+| --- | --- | --- |
+| **As it is** | 1.4 to 1.5 | 7 to 14; 55 |
+| A tenuring threshold of 2 | 2.2 | 18; 105 |
+| No concurrent refinement | 0.74 | 30; 88 |
+| Buffers of 2,048 cards | 1.2 | 12; 52 |
+| No pause goal, and a young generation of 40% | 0.36 | 68; 195 |
+| Generational Shenandoah | 2.8 | None |
+
+Each cheaper way costs calm its p99. ZGC was not tried again, and compact headers are on already. On thirty machines the zone's recovery set off a marking at 45% of the heap, which with its remembered sets took about 0.45 cores. It now begins at 60%, and G1 keeps a fifth in reserve.
+
+### Pacing
+
+After the zone on thirty machines, sign-ins had 0.31 cores and made 8,000 a second.
+
+| Change | Why | What came of it |
+| --- | --- | --- |
+| Three quarters of the workers for a crowd that has lasted six seconds | Live work alone fills those nodes | Not measured apart |
+| The sessions' supervisor is urgent while it starts a crowd | It had 0.5 ms for each pass of the queue | **That had been the only brake.** Without it `five` did not come back within 18 s, on a host that took an eighth of the cores |
+| Each slice also waits behind the live work, and slices double after 4 and 8 s | A brake that is meant as one | PACED |
+| A line of openings that lasts gets up to 4 MB | 1 MB opened 2,500 logs a second, for 15 s | Not measured apart |
+
+The set-up's idle cores were the benchmark's: each wave of sessions waited for its presence, which waits for the crowd.
+
+### The cache by default
+
+`bin/tidewire bench` trains a missing cache before a workload of over 200,000 users, which takes a minute beside the three or more of such a run. No test has one so large. `serve` in a checkout only says that it starts cold: training there would take a minute and 4 GB after each build, before a first look at the server.
+
+### A restart of all
+
+The drill took 31 s with a profiler, and is bound by CPU. Of a node's 60 CPU-seconds the compilers took 16.5, merges and repairs that found no difference 9, openings about 12, and names 4. What the rooms waited for after the power cut on thirty machines is still not known, since that run has no samples of it.
