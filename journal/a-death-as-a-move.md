@@ -30,7 +30,9 @@ One run each, with the same seeds and a trained cache.
 
 **Wrong guess: that it would gain the 0.65 s by which the leases are shorter.** `five` gained 2.7 s, since it no longer fell into refusing and retrying.
 
-`starved` passed with it, refused nothing, and had a p99 of at most 62 ms. Its only run without it, on an older store, refused 73,000 posts, so that shows no harm and no gain. SICK
+`starved` passed with it, refused nothing, and had a p99 of at most 62 ms. Its only run without it, on an older store, refused 73,000 posts, so that shows no harm and no gain. `sick-machine` has not been compared with and without it.
+
+On starved cores `RollingRestartTest` once lost names 1.6 s after a drained node stopped, while the node before it had only just returned. That is the brief term. The logs lacked seats for 8 s, so the long term would probably not have held either.
 
 ## What is not covered
 

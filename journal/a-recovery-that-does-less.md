@@ -132,9 +132,11 @@ After the zone on thirty machines, sign-ins had 0.31 cores and made 8,000 a seco
 | Change | Why | What came of it |
 | --- | --- | --- |
 | Three quarters of the workers for a crowd that has lasted six seconds | Live work alone fills those nodes | Not measured apart |
-| The sessions' supervisor is urgent while it starts a crowd | It had 0.5 ms for each pass of the queue | **That had been the only brake.** Without it `five` did not come back within 18 s, on a host that took an eighth of the cores |
-| Each slice also waits behind the live work, and slices double after 4 and 8 s | A brake that is meant as one | PACED |
+| The sessions' supervisor is urgent while it starts a crowd | It had 0.5 ms for each pass of the queue | **That had been the only brake.** Without it `five` did not come back within 18 s, on a host that took an eighth of the cores. T1791 may have been part of that |
+| Each slice also waits behind the live work, and slices double after 4 and 8 s | A brake that is meant as one | With [T1791](bugs/T1791-an-owner-stays-closed-after-a-slow-spell.md) cured too, `five` took 6.84 s with a worst second of 434 ms. Before that cure, and profiled, 9.46 s and 3.3 s |
 | A line of openings that lasts gets up to 4 MB | 1 MB opened 2,500 logs a second, for 15 s | Not measured apart |
+
+These are single runs, and other changes landed between them. In the profiled ones `zone` took 10.8 s, and `quiet-rooms` 12.1 s, which failed its audit on 2,102 posts refused after 10 s. The zone on thirty machines still misses its 30 s.
 
 The set-up's idle cores were the benchmark's: each wave of sessions waited for its presence, which waits for the crowd.
 
