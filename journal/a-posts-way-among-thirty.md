@@ -110,3 +110,8 @@ The heap's shares now sum to 98%, with each port for strangers counted once. For
 - **Posts in memory are no nearer to 1.5 times Pekko's capacity.** Two nodes of 4 cores took 900,000 messages a second each on 2.38 cores, or 30 µs a post. The benchmark's own share is a fifth, and no step of the library has over 0.06 cores by itself. The target needs about 20 µs. In single short runs at full size, both systems carried 1.85 of 1.9 million, and neither had a p99 of 10 ms at 1.3.
 - **The gate's `busy` takes 74 µs a post at a p99 of 20 ms,** where 55 and 15 are wanted. Its workers fell from 1.26 to 1.15 cores, and the log takes 0.93.
 - **Threads wait beside idle cores** because a virtual core takes 35 to 50 µs to wake, or so we infer from the test above. Only fewer wake-ups help.
+
+## Two failures on saturated cores, both open
+
+- **`FaultRunTest` failed in two runs of the suite,** at `0c33b1f1` and `5aeb472c`. The nodes lacked a core for 95 and 96% of their time. In the second run, ready threads got about 20 ms in half a second, and no leader was elected. That looks like O4, but there was no control, and both commits let workers keep their carriers. Run it on eight idle cores, and if it fails there, before `c5883866`.
+- **The outside checker's seed 1948 found a wrong reason** (PRO-2, 3 of 350, at `1a255caa`). A watcher got `NO_CONNECTION` in time, but no stream had ended. By reading, that is the stand-in of [N412](bugs/N412-a-cut-after-last-sends-makes-a-signal-late.md), which fires earlier by the stream's lag, so on a starved node it can overtake the true signal. It was not reproduced, and has no test.
