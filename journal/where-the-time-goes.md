@@ -1,5 +1,7 @@
 # Where the time goes on thirty machines
 
+[Later runs](thirty-machines-with-volumes.md) have a page of their own.
+
 **[The last run](#run-7-the-last) carries the load in calm, misses every target of time, and fails its audit.** After a death and a zone, [accepted posts were lost](#every-counted-loss). The machines are short of CPU, and [the budget](#what-stands-in-the-way) says by how much. The seven runs took 461 core-hours. `full-scale.json` on 120 machines was not run, since this has not passed.
 
 ## The questions, written before any machine was borrowed
@@ -390,9 +392,3 @@ The ledgers were kept until each kind had been looked at, and are gone now. A co
 | 7 | 59 repeats; 3 `rejoined` | The one example has the form of runs 4 and 6. They were not followed |
 
 No run counted a gap or a wrong order. Clients that were not saved left 22, 5, 132, 190 and 236 million deliveries unaudited in runs 2, 3, 4, 6 and 7, of 1.2 to 1.5 billion each. So **the new way to send positions has left more unaudited,** or else the serial threads' priority has, which came in the same run. Late signals and slow sign-ins failed every audit, and were not traced one by one.
-
-## The next questions, written before any machine was borrowed
-
-1. On five machines: why are a dying node's clients not saved? In run 7 the saving thread had 0.16 s of a core in 9 s. We suspect the disk: its logs are mapped files, and the ledger is written through, beside a journal that syncs all the time. Also, does the tunnel's cost follow packets or bytes?
-2. On thirty, as the changes land: is a post still lost after a death and a zone, how many cores does calm take, and what limits the zone's recovery then?
-3. On six machines: why do workers wait for a core four times as long as they run, while 1.6 cores are idle? We suspect the protocol threads' niceness of -10, since the kernel balances cores by weight.
