@@ -89,7 +89,7 @@ final class Moves {
           "saving clients",
           () -> {
             stage.clock().sleepUntil(savingBegins(kill));
-            prepare(lead() / 2);
+            prepare(halfwayTo(kill));
           });
     }
   }
@@ -109,7 +109,7 @@ final class Moves {
   /** Clients go as the node sends them away. If it never does, they go when the fault ends. */
   private void leaveSickNode(Event.Degrade degrade) throws IOException, InterruptedException {
     stage.clock().sleepUntil(savingBegins(degrade));
-    Departure departure = prepare(lead() / 2);
+    Departure departure = prepare(halfwayTo(degrade));
     RunClock.await(
         () -> stage.node().isResting() || stage.clock().seconds() >= degrade.until(), FOR_EVER);
     draining = true;
@@ -150,6 +150,11 @@ final class Moves {
 
   Crew background() {
     return background;
+  }
+
+  /** Half of the seconds that are left, which are fewer than the lead if the run has just begun. */
+  private double halfwayTo(Fault fault) {
+    return Math.clamp(fault.at() - stage.clock().seconds(), 0, lead()) / 2;
   }
 
   /** How many seconds before a fault the saving begins. */
