@@ -32,6 +32,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1885](W1885-a-room-called-dot-dot.md). A member of the room `..` cannot be removed
 - [W1886](W1886-a-host-with-an-underscore.md). `--url` refuses a host with an underscore
 - [W1887](W1887-a-slow-clock-refreshes-too-late.md). A device with a slow clock refreshes its token too late
+- [D1890](D1890-a-broken-backup-is-called-whole.md). A backup that lacks a store is called whole
+- [W1891](W1891-recover-confirms-unasked.md). `recover` confirms nodes that the operator never saw
 
 **Ordinary deployments**
 - [C276](C276-equal-protobuf-messages-are-different-elements.md). Equal protobuf messages are different elements

@@ -35,6 +35,7 @@ final class DataFolder implements AutoCloseable {
   private static final String OWNER = "owner";
   private static final String FOUNDERS = "founders";
   private static final String RESTORED = "restored";
+  private static final String LACKS_STORE = "lacks its store";
   private static final String ID = "id";
   private static final String STOPPED = "stopped";
   private static final String VOUCHED = "vouched";
@@ -103,6 +104,10 @@ final class DataFolder implements AutoCloseable {
     }
     upgrade.prepare(codec, writtenBy);
     identity = readIdentity();
+    if (isRestored()
+        && (StateService.progressOf(store()) == 0 || StateService.wasRolledBack(store()))) {
+      write(RESTORED, LACKS_STORE); // The next start would find the store that this one makes.
+    }
     if (Files.notExists(store()) || StateService.wasRolledBack(store())) {
       disownLastStart();
     }
@@ -123,6 +128,11 @@ final class DataFolder implements AutoCloseable {
   /** Whether it was passed on, and no start has been a member since. */
   boolean isRestored() {
     return Files.exists(path.resolve(RESTORED));
+  }
+
+  /** Whether it is restored, and came with the store of shared state that belongs to it. */
+  boolean isRestoredWithStore() {
+    return readEvidence(RESTORED).filter(String::isEmpty).isPresent();
   }
 
   /** The folder of shared state. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -19,8 +20,8 @@ import picocli.CommandLine.Parameters;
  * {@code bin/troupe recover}. It gives the orders of {@code confirm}, {@code down} and {@code
  * accept-loss} as they become due, and can be repeated at any point.
  *
- * <p>Invariant: it gives up no member that the operator has not named, so a node that fails
- * meanwhile is waited for as usual.
+ * <p>Invariant: it gives up no member that the operator has not named, and confirms no start that
+ * it has not shown. So a node that fails or is replaced meanwhile is waited for as usual.
  */
 @Command(
     name = "recover",
@@ -80,6 +81,14 @@ final class Recover extends AdminCommand {
         return ShowStatus.HAS_PROBLEMS;
       }
       LooseEnds now = looseEnds();
+      List<String> unseen =
+          now.unconfirmed().stream().filter(it -> !wasShown(it, now, first)).toList();
+      if (!unseen.isEmpty()) {
+        remark(
+            "%s came after you were asked, so this stops here. See 'status', and run this again only if the former machines cannot be running.",
+            String.join(" ", unseen));
+        return ShowStatus.HAS_PROBLEMS;
+      }
       now.unconfirmed().stream()
           .filter(it -> !confirmed.contains(it))
           .toList()
@@ -99,7 +108,12 @@ final class Recover extends AdminCommand {
 
   private void askForConsent(LooseEnds ends) {
     List<String> lost = Stream.concat(gone.stream(), ends.disks().stream()).toList();
-    if (ends.restoring()) {
+    if (!ends.newcomers().isEmpty()) {
+      remark(
+          "This confirms %s, and gives up any disk that they have replaced.",
+          String.join(" ", ends.newcomers()));
+    }
+    if (ends.backupsSound()) {
       remark("This gives up what was written after the backup.");
     } else if (!lost.isEmpty()) {
       remark("This gives up %s, and cannot be undone.", String.join(" ", lost));
@@ -118,12 +132,17 @@ final class Recover extends AdminCommand {
     }
   }
 
-  /** A disk that is listed later is that of a start which a running node has replaced. */
+  /** Whether the very start that now runs under this name was in the question. */
+  private static boolean wasShown(String name, LooseEnds now, LooseEnds first) {
+    return first.newcomers().contains(name)
+        && Objects.equals(first.starts().get(name), now.starts().get(name));
+  }
+
+  /** Of the disks that are listed later, it takes those which the shown nodes have replaced. */
   private boolean giveUp(LooseEnds now, LooseEnds first) {
     Stream<String> disks =
         now.disks().stream()
-            .filter(
-                id -> first.disks().contains(id) || now.answering().contains(id.split("#", 2)[0]));
+            .filter(id -> first.disks().contains(id) || wasShown(id.split("#", 2)[0], now, first));
     String list =
         String.join(
             ",", Stream.concat(gone.stream().filter(now.absent()::contains), disks).toList());
@@ -138,7 +157,7 @@ final class Recover extends AdminCommand {
     if (now.losses().isEmpty()) {
       return false;
     }
-    if (!now.restoring() && !shown.containsAll(now.losses())) {
+    if (!now.backupsSound() && !shown.containsAll(now.losses())) {
       now.losses().stream().filter(shown::add).forEach(it -> remark("%s", it));
       if (!yes) {
         demandTyping("accept-loss", "no newer disk can be brought back");

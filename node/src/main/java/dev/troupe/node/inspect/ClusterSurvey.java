@@ -46,7 +46,7 @@ public final class ClusterSurvey {
     patients = subject.health().patients();
     this.nodes = nodes;
     this.answers = new TreeMap<>(answers);
-    losses = new LossSurvey(view, membership, this.answers);
+    losses = new LossSurvey(view, membership, nodes, this.answers);
   }
 
   /** What is left for an operator to settle. */
@@ -370,7 +370,7 @@ public final class ClusterSurvey {
           if (vitals.logBlocked()) {
             warnings.add("Nobody reads the log of " + name + ", so its lines will be dropped");
           }
-          if (vitals.staleStore()) {
+          if (vitals.staleStore() && !losses.areBackupsSound()) {
             warnings.add(
                 ("%s has set aside a store that was too old to be merged, as 'state.stale-TIME' in"
                         + " its data folder. Unless a loss is reported, it may be deleted")

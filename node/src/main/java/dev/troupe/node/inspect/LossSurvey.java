@@ -6,9 +6,11 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +19,20 @@ final class LossSurvey {
   private final View view;
   private final MembershipStatus membership;
   private final Map<String, Vitals> answers;
+  private final List<Member> answering;
   private final List<String> absent;
   private final Set<String> running;
 
   /** It blocks for a moment if a member is silent. */
-  LossSurvey(View view, MembershipStatus membership, Map<String, Vitals> answers) {
+  LossSurvey(
+      View view,
+      MembershipStatus membership,
+      Collection<Member> nodes,
+      Map<String, Vitals> answers) {
     this.view = view;
     this.membership = membership;
     this.answers = answers;
+    answering = nodes.stream().filter(it -> answers.containsKey(it.name())).toList();
     List<Member> silent =
         membership.members().stream().filter(it -> !answers.containsKey(it.name())).toList();
     Set<String> answered = Doorbells.answered(silent);
@@ -41,13 +49,15 @@ final class LossSurvey {
                         it.phase() == InspectedNode.Phase.STARTING
                             || it.catchingUp() + it.savedMerging() > 0);
     return new LooseEnds(
-        List.copyOf(answers.keySet()),
+        answering.stream().collect(Collectors.toMap(Member::name, it -> it.id().toString())),
         absent,
         List.copyOf(running),
         unconfirmed(),
+        newcomers(),
         membership.removed().stream().map(NodeId::toString).toList(),
         losses(),
         isRestoring(),
+        isSoundRestore(),
         isSettling);
   }
 
@@ -63,13 +73,15 @@ final class LossSurvey {
     }
     String command =
         String.join(" ", Stream.concat(Stream.of("bin/troupe recover"), absent.stream()).toList());
-    if (isRestoring()) {
+    if (isSoundRestore()) {
       return "To finish the restore, run '" + command + "'";
     }
     return "Start every node that you can on its own disk. If the rest are gone for good, run '%s'%s"
         .formatted(
             command,
-            asksForWord ? ". Add --moved if the very disks have moved to other machines" : "");
+            asksForWord && !isRestoring()
+                ? ". Add --moved if the very disks have moved to other machines"
+                : "");
   }
 
   /** For those that a shard waits for, be they names or ids. */
@@ -93,7 +105,7 @@ final class LossSurvey {
     var warnings = new ArrayList<>(losses());
     if (!membership.removed().isEmpty()) {
       warnings.add(
-          (isRestoring()
+          (isSoundRestore()
                   ? "The starts from before the restore have not handed over, which is as expected: %s"
                   : "These nodes were removed while silent, or replaced, and have not handed over: %s."
                       + " Any three of them"
@@ -130,10 +142,10 @@ final class LossSurvey {
                   + " After that their disks are never merged; until then, removals leave rows behind")
               .formatted(view.horizon().givenUp()));
     }
-    return losses.isEmpty() || !isRestoring()
+    return losses.isEmpty() || !isSoundRestore()
         ? losses
         : List.of(
-            "The cluster has gone back to its backup, which is whole. What came after that is given up by 'recover' or 'accept-loss', and %d shards wait until then"
+            "The cluster has gone back to its backup, in which no node has found a store missing or damaged. What came after that is given up by 'recover' or 'accept-loss', and %d shards wait until then"
                 .formatted(view.stoppedShards()));
   }
 
@@ -145,6 +157,23 @@ final class LossSurvey {
                 view.unconfirmed().containsKey(name)
                     || (membership.leader().isEmpty() && view.number() == 0))
         .toList();
+  }
+
+  private List<String> newcomers() {
+    List<String> unconfirmed = unconfirmed();
+    return answering.stream()
+        .filter(it -> unconfirmed.contains(it.name()) || !view.members().containsValue(it))
+        .map(Member::name)
+        .toList();
+  }
+
+  /** Only then do the backups' different ages explain what looks like a loss. */
+  boolean areBackupsSound() {
+    return answers.values().stream().allMatch(Vitals::soundBackup);
+  }
+
+  private boolean isSoundRestore() {
+    return isRestoring() && areBackupsSound();
   }
 
   /** A backup that lacks some node's folder may lack writes too. */

@@ -8,15 +8,26 @@ public final class Restoration {
   private static final Duration LONGEST = Duration.ofHours(1);
 
   private final boolean isRestored;
+  private final boolean cameWithState;
+  private final boolean cameWithLogs;
   private final long began = System.nanoTime();
   private volatile boolean hasEnded;
 
-  public Restoration(boolean isRestored) {
+  /** The last two say which stores the folder had before this start opened any. */
+  public Restoration(boolean isRestored, boolean cameWithState, boolean cameWithLogs) {
     this.isRestored = isRestored;
+    this.cameWithState = cameWithState;
+    this.cameWithLogs = cameWithLogs;
   }
 
-  boolean isRestored() {
-    return isRestored;
+  /** Whether the node runs on a backup in which it has found no store missing or damaged. */
+  boolean seemsSound(InspectedNode node) {
+    boolean needsLogs = node.cluster().view().filter(it -> it.logs().since() > 0).isPresent();
+    return isRestored
+        && cameWithState
+        && (cameWithLogs || !needsLogs)
+        && !node.state().hasLostStore()
+        && !node.log().hasLostStore();
   }
 
   boolean isUnderWay() {

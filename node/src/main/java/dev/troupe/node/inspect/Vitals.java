@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param frozen its queues and event loops that have run nothing for seconds
  * @param logBlocked whether the reader of its console has stopped
  * @param restoring whether it has lately started on a folder from a backup
+ * @param soundBackup whether it runs on a backup in which it has found no store missing or damaged
  * @param newestVersion the wire version of its release
  */
 public record Vitals(
@@ -71,6 +72,7 @@ public record Vitals(
     List<String> frozen,
     boolean logBlocked,
     boolean restoring,
+    boolean soundBackup,
     int newestVersion) {
   private static final int EXPORTS_NAMED = 5;
 
@@ -114,12 +116,13 @@ public record Vitals(
         stuck.stream().limit(EXPORTS_NAMED).map(Vitals::inWords).toList(),
         state.diskHealthy() && !membership.diskFailing() && !log.diskFailing(),
         !subject.state().vouchesForDisk(),
-        subject.state().hasStaleStore() && !subject.restoration().isRestored(),
+        subject.state().hasStaleStore(),
         subject.names().givenUp(),
         subject.certificateExpiry().get().orElse(null),
         subject.frozen(),
         Spool.isConsoleBlocked(),
         subject.restoration().isUnderWay(),
+        subject.restoration().seemsSound(subject),
         Versions.NEWEST);
   }
 

@@ -23,6 +23,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code bin/troupe recover}, on real nodes. */
 @Cores(3)
@@ -84,6 +86,32 @@ class RecoverTest {
     assertThat(said.err()).doesNotContain("LOST");
     awaitStatus("All is well");
     assertThat(rooms.get("hall").history(null, 10, null).join().messages()).hasSize(1);
+  }
+
+  /** D1890. The parts that each backup lacks are given as a pattern. */
+  @ParameterizedTest
+  @ValueSource(strings = {"{logs*,has-bulk-store}", "logs/CURRENT", "state/CURRENT"})
+  void backupsThatLackAPartDoNotPassForSound(String part) throws IOException {
+    fillAndCrash(3);
+    UnaryOperator<NodeBuilder> renamed = it -> it.cluster("restored").set("machine", "another");
+    var isLacking = folder.getFileSystem().getPathMatcher("glob:" + part);
+    for (String name : nodes.names()) {
+      Path data = folder.resolve(name).resolve("data");
+      try (var files = Files.walk(data, 2)) {
+        for (Path file : files.filter(it -> isLacking.matches(data.relativize(it))).toList()) {
+          Files.move(file, folder.resolve(name + "-" + file.getFileName()));
+        }
+      }
+      renamed.apply(nodes.builder(name)).markRestored();
+    }
+    start(nodes.names(), renamed);
+    awaitStatus("troupe recover");
+    operator.run("confirm", "--yes", "n0", "n1", "n2");
+    awaitStatus("accept-loss");
+
+    var said = operator.run("recover", "--yes");
+
+    assertThat(said.err()).contains("MAY BE LOST");
   }
 
   /** S414, and a member that is gone but whose port is not. */

@@ -72,6 +72,7 @@ class SurveyAilmentsTest {
             List.of(),
             false,
             false,
+            false,
             0),
         Object::toString);
   }

@@ -118,6 +118,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private int reviewsAsMember;
   private volatile boolean hasStaleStore;
+  private volatile boolean hasLostStore;
   private volatile Custody custody = Custody.NONE;
   private volatile long settledView;
   private volatile boolean handedOver;
@@ -183,6 +184,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     public void onOpened() {
       settledView = 0;
       hasStaleStore |= queue.content() == Content.AFTER_STALE;
+      hasLostStore |= queue.content() == Content.OLD;
       catchUp.onStore(true);
     }
 
@@ -198,6 +200,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
       holders.onSetAside();
       storage.vouch(0);
       if (isDamaged) {
+        hasLostStore = true;
         horizonReporter.onDamage();
       }
     }
@@ -270,6 +273,11 @@ public final class StateProtocol implements Protocol<StateMessage> {
   /** Whether this start has set a stale store aside, or has found that done. Thread-safe. */
   public boolean hasStaleStore() {
     return hasStaleStore;
+  }
+
+  /** Whether this start has found its store damaged, or yet to be filled again. Thread-safe. */
+  public boolean hasLostStore() {
+    return hasLostStore;
   }
 
   /** The newest view. Thread-safe. */

@@ -216,6 +216,11 @@ public final class StateService implements AutoCloseable {
     return gateway.protocol().holders().vouchesForAll();
   }
 
+  /** See {@link StateProtocol#hasLostStore}. */
+  public boolean hasLostStore() {
+    return gateway.protocol().hasLostStore();
+  }
+
   /** See {@link StateProtocol#hasStaleStore}. */
   public boolean hasStaleStore() {
     return gateway.protocol().hasStaleStore();
