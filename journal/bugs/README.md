@@ -727,5 +727,10 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1761](W1761-repeated-edits-end-a-node.md). Repeated edits of the leases end a node
 - [R1790](R1790-a-worker-at-a-brief-lock-is-replaced.md). A worker that waits at a brief lock is replaced
 - [T1791](T1791-an-owner-stays-closed-after-a-slow-spell.md). An owner goes on refusing after a slow spell
+- [W1851](W1851-an-erasure-goes-on-after-its-204.md). An erasure goes on after its 204
+- [W1852](W1852-an-erasure-runs-after-a-long-wait.md). An erasure runs after a long wait
+- [W1853](W1853-a-delete-ignores-part-of-its-request.md). A `DELETE` ignores part of its request
+- [W1854](W1854-a-held-erasure-takes-later-posts.md). An erasure that a proxy has held takes later posts (*open*)
+- [W1855](W1855-a-stranger-stays-by-trickling.md). A stranger stays for 85 minutes by trickling
 - [T1850](T1850-listing-topics-throws-before-the-logs-are-in-use.md). Listing a shard's topics throws before the logs are in use
 - [D1940](D1940-an-erased-text-stays-where-its-run-was-cut.md). An erased text stays where its run was before it was cut

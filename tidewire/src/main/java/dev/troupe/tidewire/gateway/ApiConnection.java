@@ -18,7 +18,6 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -45,8 +44,8 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final long TO_ACCEPT = Duration.ofSeconds(1).toNanos();
 
   /**
-   * A request that has waited so long behind earlier ones publishes nothing, nor does one with a
-   * key that has taken so long to arrive.
+   * A request that has waited so long behind earlier ones publishes and erases nothing. Nor does a
+   * post with a key that has taken so long to arrive.
    */
   static final long LONGEST_WAIT = Duration.ofSeconds(7).toNanos();
 
@@ -207,7 +206,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
       refusals.add(sender.channel(), "all " + callers.places() + " connections in use");
       return last(ApiResponses.overloaded(new Receipt.Overloaded().retryAfterMillis()));
     }
-    if (request.method().equals(HttpMethod.POST) && mayBeGivenUp(readAt)) {
+    if (mayBeGivenUp(readAt) && !ApiRoutes.mayRunLate(request, sender)) {
       return last(ApiResponses.overloaded(new Receipt.Overloaded().retryAfterMillis()));
     }
     return routes.answer(request, sender);

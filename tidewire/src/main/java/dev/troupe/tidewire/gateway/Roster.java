@@ -31,6 +31,7 @@ final class Roster {
   private static final int DROPPED_AT_ONCE = 16;
 
   private static final int BYTES_FOR_MORE_TIME = 4 << 10;
+  private static final int MOST_EXTENSIONS = 29;
   private static final int MOST_BYTES_OF_A_SIGN_IN = 2 << 20;
 
   private final long maxSockets;
@@ -67,19 +68,21 @@ final class Roster {
 
   /**
    * Tells a stranger to go, unless it has signed in by then. One whose sign-in is still coming in
-   * gets as long again.
+   * gets as long again, up to 30 times as long in all.
    */
   void setDeadline(Channel channel, Duration within) {
-    setDeadline(channel, within, 0);
+    setDeadline(channel, within, 0, MOST_EXTENSIONS);
   }
 
-  private synchronized void setDeadline(Channel channel, Duration within, int receivedBefore) {
+  private synchronized void setDeadline(
+      Channel channel, Duration within, int receivedBefore, int extensions) {
     Runnable dismiss =
         () -> {
           if (channel instanceof DirectChannel socket
+              && extensions > 0
               && socket.received() - receivedBefore >= BYTES_FOR_MORE_TIME
               && socket.received() < MOST_BYTES_OF_A_SIGN_IN) {
-            setDeadline(channel, within, socket.received());
+            setDeadline(channel, within, socket.received(), extensions - 1);
           } else {
             channel.pipeline().fireUserEventTriggered(Farewell.NOT_SIGNED_IN);
           }

@@ -93,6 +93,32 @@ class SlowLinkTest {
     assertThat(readUntil("signed_in").getFirst()).contains("receiving");
   }
 
+  /** W1855. */
+  @Test
+  void aStrangerCannotStayByTrickling() throws Exception {
+    start(Duration.ofMillis(200), AGES);
+    for (int round = 0; round < 3; round++) { // A cold server would miss the first deadline.
+      try (var earlier = new Socket()) {
+        RawClient.connect(earlier, server.uri());
+        RawClient.pong(earlier);
+      }
+    }
+    socket.setTcpNoDelay(true);
+    connect();
+    var in = socket.getInputStream();
+    var heard = new StringBuilder();
+
+    for (int step = 0; step < 600 && heard.indexOf("not_signed_in") < 0; step++) {
+      for (int pong = 0; pong < 25; pong++) {
+        RawClient.pong(socket, new byte[125]);
+      }
+      Thread.sleep(20); // The link's pace.
+      heard.append(new String(in.readNBytes(in.available()), UTF_8));
+    }
+
+    assertThat(heard).contains("not_signed_in");
+  }
+
   private void start(Duration signInWithin, Duration maxSilence) throws IOException {
     var tokens = Tokens.fromFile(Files.writeString(folder.resolve("secret"), "s".repeat(32)));
     var limits = new Limits(100_000, signInWithin, maxSilence, AGES, 1 << 20, Long.MAX_VALUE);
