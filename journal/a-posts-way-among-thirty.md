@@ -113,5 +113,5 @@ The heap's shares now sum to 98%, with each port for strangers counted once. For
 
 ## Two failures on saturated cores, both open
 
-- **`FaultRunTest` failed in two runs of the suite,** at `0c33b1f1` and `5aeb472c`. The nodes lacked a core for 95 and 96% of their time. In the second run, ready threads got about 20 ms in half a second, and no leader was elected. That looks like O4, but there was no control, and both commits let workers keep their carriers. Run it on eight idle cores, and if it fails there, before `c5883866`.
+- **`FaultRunTest` failed in two runs of the suite,** at `0c33b1f1` and `5aeb472c`. The nodes lacked a core for 95 and 96% of their time. In the second run, ready threads got about 20 ms in half a second, and no leader was elected. With less beside it, it passed once, starved for 29%. That points to O4. All three runs let workers keep their carriers, so none shows whether that makes starvation worse.
 - **The outside checker's seed 1948 found a wrong reason** (PRO-2, 3 of 350, at `1a255caa`). A watcher got `NO_CONNECTION` in time, but no stream had ended. By reading, that is the stand-in of [N412](bugs/N412-a-cut-after-last-sends-makes-a-signal-late.md), which fires earlier by the stream's lag, so on a starved node it can overtake the true signal. It was not reproduced, and has no test.
