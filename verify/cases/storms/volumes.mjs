@@ -11,7 +11,7 @@ const faults = arg("faults", "one,harm,all,empty,pause,harm,start,back,isolate,h
 allowCuts(N);
 const all = await cluster(N, ["--keep-posts", "36000"], OLD ?? ROOT, all => all.forEach(i => fs.appendFileSync(`${DIR}/c/n${i}/troupe.properties`, "\nrepair-after-s=10\n")));
 // Harm to a volume may lie unnoticed, so only these nodes ever lose anything.
-const frail = some(all, TOLERATED), n = {posts: 0, edits: 0, deletions: 0, erasures: 0, reads: 0, retries: 0};
+const frail = some(all, TOLERATED), n = {posts: 0, edits: 0, deletions: 0, erasures: 0, racesWon: 0, reads: 0, retries: 0};
 let running = true, isRevising = !OLD;
 const tagOf = text => text.slice(0, 16), newText = () => crypto.randomBytes(8).toString("hex") +
   Array.from({length: Math.random() < 0.3 ? 5 : 3900}, () => String.fromCharCode(0x4e00 + Math.random() * 20000)).join("");
@@ -31,15 +31,19 @@ async function insist(method, path, body) {
 async function work(k) {
   const posts = rooms[k], path = `/rooms/r${k}/posts`, roll = isRevising && posts.size > 5 && k % 4 ? Math.random() : 1;
   const [number, post] = any([...posts]) ?? [], forget = it => { goneAt.set(posts.get(it).tag, Date.now()); posts.delete(it); };
+  const besideAnEdit = async removal => { // Whichever comes first, the edit's text must go too.
+    const text = newText(), edit = sleep(Math.random() * 15).then(() => api(any(all), "PUT", `${path}/${number}`, {text}, 8000)), r = await sleep(5).then(removal);
+    goneAt.set(tagOf(text), Date.now()); n.racesWon += !!(await edit).number; return r;
+  };
   if (roll < 0.2 && !post.hasStrayEdit) {
     const text = newText(), r = await insist("PUT", `${path}/${number}`, {text});
     if (r.isRefused) return;
     forget(number); posts.set(number, {...post, tag: tagOf(text), sum: sumOf(text), hasStrayEdit: r.tries > 1}); n.edits++;
   } else if (roll < 0.3) {
-    if (!(await insist("DELETE", `${path}/${number}`)).isRefused) forget(number), n.deletions++;
-  } else if (roll < 0.305 && k % 2) {
+    if (!(await besideAnEdit(() => insist("DELETE", `${path}/${number}`))).isRefused) forget(number), n.deletions++;
+  } else if (roll < 0.31 && k % 2) {
     // An abandoned try may still erase later posts, so the author or the room posts no more.
-    const {author} = post, r = await insist("DELETE", k % 4 === 1 ? `${path}?author=${author}` : path);
+    const {author} = post, r = await besideAnEdit(() => insist("DELETE", k % 4 === 1 ? `${path}?author=${author}` : path));
     [...posts].filter(([, it]) => k % 4 !== 1 || it.author === author).forEach(([it]) => forget(it)); n.erasures++;
     if (r.tries > 1) await sleep(40000);
   } else {
@@ -80,7 +84,7 @@ async function killedStart() { // Killed once the store of the logs is being ope
   await Promise.all(all.map(async i => { const stamp = () => fs.statSync(`${data(i)}/logs/LOG`, {throwIfNoEntry: false})?.ino, was = stamp(); start(i);
     for (let k = 0; k < 4000 && stamp() === was; k++) await sleep(10); await sleep(random() ** 2 * 2500); await stop(i); }));
 }
-const tidy = i => { log("set aside on", i, fs.readdirSync(data(i)).filter(f => /^logs\.(dam|old|sta)/.test(f))); bash(`rm -rf ${data(i)}/{logs,state}.{damaged,stale,old}*`); };
+const tidy = i => { fs.readdirSync(data(i)).filter(f => /^logs\.(dam|old|sta)/.test(f)).forEach(f => log(i, "has set aside", f)); bash(`rm -rf ${data(i)}/{logs,state}.{damaged,stale,old}*`); };
 
 await progress(+arg("first", 3000));
 if (OLD) { await kill(all); log("upgrade", n); for (const _ of range(3)) await killedStart(); await up(all); await keepBriefly(); isRevising = true; await progress(300); }
@@ -112,14 +116,15 @@ async function check(when) {
   log("checked", when, n, "volumes", all.map(it => volumesOf(it).length));
 }
 await check("at the end");
-// Each copy must be right. First the frail nodes' logs go, and then as many of the others'.
-for (const gone of [frail, some(all.filter(i => !frail.includes(i)), TOLERATED)]) {
-  await kill(all); gone.forEach(i => bash(`rm -rf ${data(i)}/logs`)); all.forEach(tidy); await up(all); await check("without the logs of " + gone); await awaitWell("after losing " + gone);
-}
 if (arg("wipe")) {
+  all.forEach(tidy);
   fs.writeFileSync(`${DIR}/tags`, [...goneAt.keys()].join("\n"));
   const left = () => String(bash(`LC_ALL=C grep -rlaFf ${DIR}/tags ${DIR}/c/n*/data 2>/dev/null; true`)).split("\n").filter(Boolean), end = Date.now() + 1000 * arg("wipe");
   let files; for (; (files = left()).length && Date.now() < end; await sleep(15000)) log(files.length, "files have replaced texts, such as", files.slice(0, 3));
   if (files.length) violation("replaced texts stay in", files);
+}
+// Each copy must be right. First the frail nodes' logs go, and then as many of the others'.
+for (const gone of [frail, some(all.filter(i => !frail.includes(i)), TOLERATED)]) {
+  await kill(all); gone.forEach(i => bash(`rm -rf ${data(i)}/logs`)); all.forEach(tidy); await up(all); await check("without the logs of " + gone); await awaitWell("after losing " + gone);
 }
 verdict(wrong.length, `${wrong.length} violations in ${JSON.stringify(n)} and ${round} faults`);
