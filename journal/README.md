@@ -167,6 +167,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Checking the runtime against OTP](checking-the-runtime-against-otp.md): the tests found nothing, and reading did.
 - [Why the checks missed them](why-the-checks-missed-them.md): five reasons why wrong answers passed every test.
 - [Attacking the new store](attacking-the-new-store.md), the leases and the hooks: every run, and the changed checks read again.
+- [Attacking volumes and erasure](attacking-volumes-and-erasure.md): every run, and the changed checks read again.
 - [Reading the protocols](reading-the-protocols.md): seven bugs that random faults had not reached.
 - [Fuzzing the ports](fuzzing-the-ports.md): four findings, and a report of coverage that was wrong.
 - [Checking every delivery](checking-every-delivery.md) without slowing it.
