@@ -71,7 +71,7 @@ The NATS peer no longer compiled, since no build covers it.
 | `busy-room-of-large-posts`, with its kill | 6.7; 9,306 | 96%, and 489 posts failed |
 | `large-posts` | 328; 815 | **42%**, and 35% when it was watched on H |
 
-All passed their audits. The worst gap is `large-posts`, at 460 to 570 µs a post, or about 100 MB a second. Of its 3.5 cores, the store's helpers take 1.16: sealing 0.39, of which 0.23 are reads of the table, and repairs 0.26, though nothing has failed. Sending takes 0.5, the collector 0.3 and compaction 0.24. Writing the volumes takes only 0.08.
+All passed their audits. The worst gap is `large-posts`, at 460 to 570 µs a post, or about 100 MB a second. Of its 3.5 cores, the store's helpers take 1.16: sealing 0.39, of which 0.23 are reads of the table, and repairs 0.26, though nothing has failed. Sending takes 0.5, the collector 0.3 and compaction 0.24. Writing the volumes takes only 0.08. `d9cf6ba9`, which has no volumes, carries 42% too.
 
 ## What stands in the way
 
@@ -86,4 +86,6 @@ All passed their audits. The worst gap is `large-posts`, at 460 to 570 µs a pos
 - **The rest stays.** The largest item is the posting thread's 2,000 wake-ups a second, at 0.04 cores. A coarser tick would batch the posts for the system, and so change the workload. The others are cache misses of 0.01 cores or less. The retries cost what they did.
 - **`surge` is carried whole,** so `flood`, at eight times the rate, now tests admission.
 
-`busy` with and without edits was to be compared, but a timeout of 70 s ended all five runs during their audits.
+## What edits cost
+
+`busy` ran for 10 s on `c8e291e5` without, with, with and again without the commits for edits, erasing and retention, with no cache, and at first beside a test on other cores. It took 82, 78, 71 and 78 µs a post, at a p99 of 25, 24, 18 and 24 ms. So they cost less than the noise. `death` was not compared. A first try gave nothing, since a timeout of 70 s ended its runs during their audits.
