@@ -22,6 +22,8 @@ Each ran once. Those up to `ab5c6543` shared 16 cores with each other and with t
 | `1a255caa` | The chat's outside checker, seed 1951 | 224,097 deliveries and 6 faults | Passed |
 | `ab5c6543` | `bin/verify faults --seed 1954`, on six cores that other fault runs used too | The nodes were starved for 95% of their time, and the cluster never became well enough for a first fault | **Failed:** late signals and outcomes, kept processes out of reach, and no recovery. No rule of order, names or stored data failed |
 | `ab5c6543` | The outside checker, seeds 1952 and 1953 | Stopped half-way, since they disturbed the suite | Not judged |
+| `49f722f9` | `bin/verify faults --seed 1955`, seven nodes on ten cores that a simulation used too | 35,603 posts, 4 lost disks, and nodes starved for 56% of their time. The first start took 54 s to become whole | **Failed** on progress alone: from second 15 to 30, before any fault, one node got no name and no post came. It is not traced. All other rules that were tested held |
+| `49f722f9` | The outside checker, seeds 1957 and 1958 | 12 and 13 faults, each with a restore | Passed. Seed 1959 had not ended when this was written |
 
 ## What was found
 
