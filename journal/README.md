@@ -137,6 +137,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Other shapes of traffic](other-shapes-of-traffic.md): long posts that collapsed a node, and what churn costs the collector.
 - [Choosing a collector](choosing-a-collector.md): why not the one without pauses.
 - [Running on many machines](running-on-many-machines.md): shared packets, a slow heal, and millions of processes on a node.
+- [Thirty machines with volumes](thirty-machines-with-volumes.md): the first runs that lose nothing, and what stands in the way.
 - [Where the time goes](where-the-time-goes.md): `thirty.json` on thirty machines, phase by phase, beside the hardware's limit.
 - [Thirty machines](thirty-machines.md): a lost zone, a power cut of all, and durable posts on 120.
 - [Surviving overload](surviving-overload.md): from collapse to refusal.

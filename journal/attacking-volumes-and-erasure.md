@@ -52,3 +52,18 @@ Reading found nothing in the handbacks, the overdue copies, the choice of seats,
 ## Not run
 
 A power cut, a full disk beside edits, a restore beside harmed volumes, and the migration of a large folder or of one before the format 10. Zones with a slow home, and any case aimed at entrusted sends or at the mark in shared memory, beyond what the checkers meet by chance.
+
+## The suite on shared cores
+
+Seed 1959 of the outside checker passed after this page was written.
+
+A run of the whole suite at `5aeb472c` shared its cores with other work, and six classes failed.
+
+| Class | Cause |
+| --- | --- |
+| `FuturesOfAClosingNodeTest`, `EncodingsTest` | Real, and mended |
+| `SeparateMachinesTest` | The benchmark spread the saving of a dying node's clients over 5 s, though the kill came sooner. Mended |
+| `FaultRunTest`, `SimulateTest#seedsReplayExactlyInAnotherJvm` | Starved. Each passed unchanged with fewer neighbours |
+| `RollingRestartTest` | Twice a node took so long to start, once 17 s, that the next drained without it, and names were lost. It passed unchanged on quiet cores. The first failure also suggests that a drain can end before a node that has just returned serves its seats, which is not traced |
+
+**The audit is looser in one way.** Once a starved node has handed over rooms, any fault that is felt explains the signals of all rooms that began there. The ledgers do not say where each room went.

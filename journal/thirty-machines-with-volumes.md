@@ -1,6 +1,6 @@
 # Thirty machines with volumes and copies across zones
 
-SUMMARY
+**Neither run that was read back lost a post, and [the last run](#run-10-the-last) comes back from a lost zone with no operator.** It still misses every target of time, and fails its audit on late and unexplained signals. These runs took 277 core-hours. The power cut was not repeated on the volumes, and 120 machines were not run.
 
 The method and the limits are those of [the first seven runs](where-the-time-goes.md#method). Each run was made once, with the ahead-of-time cache, and with the results in `/dev/shm`.
 
@@ -163,3 +163,98 @@ Why the last were last (cores, rooms owned, and pauses in 1 s):
 | Calm: the typical post | 0, 21, 12 | 3.5 stolen, 3.3 busy, 0.8 idle, 67.2k rooms, 71 ms paused | 0.6 stolen, 3.7 busy, 2.3 idle, 67.8k rooms, 19 ms paused |
 
 Node 10 handed over its rooms, then rested, and its clients were not live again. The others went on at about 85% of the rate. Merges were again open when the zone died. Node 20 then ended, since its leases' warden overflowed its mailbox. **The run was not audited or read back.** A mistake in a script spoilt the gathering of its ledgers, and held the machines for ten more minutes.
+
+## Run 10: the last
+
+At `8f884146` and one commit of this journal. The later changes are to erasing, `recover` and the benchmark's saving. Of 37 machines the seven worst were left out. The hosts took 13% of all cores in calm, and up to four from single machines. Nodes 2, 22 and 27 handed over rooms.
+
+Seconds until so many of the machines had finished:
+
+| | Limit | Half | 90% | The last |
+| --- | --- | --- | --- | --- |
+| Set-up: memberships | 2.1 | 96.4 | 96.9 | 96.9 |
+| Set-up: rooms | 0.1 | 5.6 | 7.3 | 9.4 |
+| Set-up: sessions | 0.4 | 32.6 | 38.2 | 39.3 |
+| One death: noticed | 3.0 | 2.9 | 3.0 | 3.1 |
+| One death: rooms run | 3.0 | 5.0 | 5.0 | 5.0 |
+| One death: clients live | 3.0 | 9.0 | 11.0 | 12.0 |
+| One death: repair | 60.7 | 88.0 | not in time | not in time |
+| 10 deaths: noticed | 3.0 | 3.4 | 4.0 | 4.4 |
+| 10 deaths: rooms run | 3.1 | 9.0 | 16.0 | 18.0 |
+| 10 deaths: clients live | 3.6 | 29.0 | not in time | not in time |
+| 10 deaths: repair | 76.4 | not in time | not in time | not in time |
+
+Requests, in milliseconds, as typical/slowest 1%:
+
+| | Posts back at their authors, a second | µs of CPU a post (limit 17) | A post | Its limit: two echoes and a sync | An echo | A sign-in | A join or leave |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Calm | 394,709 | 263 | 68.1/1.5k | 10.3 | 4.63/68.6 | 47.6/991 | 428/2.42k |
+| One death: until clients are live | 378,836 | 328 | 190/8.91k | 10.6 | 4.78/53.4 | 946/4.33k | 1.29k/2.93k |
+| One death: afterwards | 385,675 | 300 | 150/6.62k | 12.6 | 5.81/77.6 | 135/1.63k | 750/2.83k |
+| 10 deaths: until clients are live | 164,444 | 636 | 508/12.7k | 9.94 | 4.47/34 | 1.83k/24.9k | 2.31k/3.31k |
+
+The cores' time, up to the 90%:
+
+| | Computing | Collecting | Compiling | Disk | Sending | Outside the JVM | Stolen | Idle, disk awaited | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Set-up: memberships | 19% | 1% | 3% | 2% | 3% | 8% | 15% | 6% | 44% |
+| Set-up: rooms | 18% | 1% | 3% | 5% | 2% | 7% | 15% | 2% | 46% |
+| Set-up: sessions | 26% | 5% | 2% | 3% | 2% | 8% | 10% | 2% | 42% |
+| Calm | 35% | 2% | 1% | 3% | 3% | 8% | 13% | 4% | 31% |
+| One death: until clients are live | 43% | 4% | 2% | 3% | 3% | 8% | 10% | 3% | 24% |
+| One death: afterwards | 40% | 3% | 1% | 5% | 3% | 8% | 14% | 3% | 24% |
+| 10 deaths: until clients are live | 48% | 13% | 1% | 5% | 3% | 8% | 6% | 1% | 15% |
+
+Milliseconds that work waited on the median machine, for:
+
+| | A worker | The network's loop | The log's thread | The names' thread | The state's thread | The store's commit | The store's read | A sync | A core, summed over threads, in 1 s | Pauses, in 1 s | The longest pause |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Set-up: memberships | 0.37 | 1.06 | 0.2 | 0.08 | 0.75 | 3.32 | 0.18 | 0.86 | 764 | 11.8 | 36.2 |
+| Set-up: rooms | 0.32 | 0.86 | 0.77 | 0.59 | 0.01 | 8.29 | 0 | 0.29 | 710 | 22.3 | 34.1 |
+| Set-up: sessions | 0.27 | 1.28 | 1.31 | 0.68 | 1.01 | 0 | 2.3 | 0 | 2.23k | 55.8 | 858 |
+| Calm | 0.58 | 1.56 | 1.65 | 0.51 | 0.69 | 5.43 | 5.93 | 0.64 | 3.45k | 18.6 | 50.2 |
+| One death: until clients are live | 1.11 | 2.47 | 7.3 | 1.44 | 1.07 | 7.2 | 29 | 0.36 | 5.57k | 34.2 | 64.7 |
+| One death: afterwards | 2.66 | 3.87 | 15.3 | 1.04 | 1.56 | 13.2 | 55.1 | 0.51 | 7.51k | 29 | 75.2 |
+| 10 deaths: until clients are live | 22.9 | 8.91 | 41.2 | 3.43 | 5.6 | 32.9 | 151 | 0.39 | 11.9k | 64.4 | 135 |
+
+Why the last were last (cores, rooms owned, and pauses in 1 s):
+
+| | The last tenth | They had | All had |
+| --- | --- | --- | --- |
+| Set-up: memberships | 26, 1, 22 | 1.0 stolen, 2.0 busy, 3.6 idle, 4.02k rooms, 11 ms paused | 1.0 stolen, 2.0 busy, 3.6 idle, 5.19k rooms, 12 ms paused |
+| Set-up: rooms | 18, 2, 1 | 4.0 stolen, 2.2 busy, 1.3 idle, 54.6k rooms, 40 ms paused | 0.8 stolen, 2.3 busy, 4.2 idle, 66.7k rooms, 22 ms paused |
+| Set-up: sessions | 17, 1, 23 | 2.0 stolen, 3.0 busy, 2.1 idle, 66.7k rooms, 50 ms paused | 0.6 stolen, 2.9 busy, 3.4 idle, 66.7k rooms, 56 ms paused |
+| One death: rooms run | 27, 28, 29 | 0.3 stolen, 4.7 busy, 1.7 idle, 69.7k rooms, 36 ms paused | 0.4 stolen, 4.4 busy, 1.8 idle, 69.7k rooms, 37 ms paused |
+| One death: clients live | 3, 23, 19 | 1.9 stolen, 4.8 busy, 1.1 idle, 70k rooms, 70 ms paused | 0.4 stolen, 4.3 busy, 2.1 idle, 70k rooms, 34 ms paused |
+| One death: repair | 18, 20, 23 | 1.6 stolen, 4.1 busy, 1.6 idle, 70.1k rooms, 33 ms paused | 1.1 stolen, 4.0 busy, 1.7 idle, 70.1k rooms, 30 ms paused |
+| 10 deaths: rooms run | 16, 8 | 2.0 stolen, 4.9 busy, 0.6 idle, 103k rooms, 94 ms paused | 0.4 stolen, 5.7 busy, 0.9 idle, 106k rooms, 73 ms paused |
+| 10 deaths: clients live | 8, 20 | 0.8 stolen, 5.5 busy, 0.9 idle, 110k rooms, 72 ms paused | 0.4 stolen, 5.5 busy, 1.2 idle, 110k rooms, 64 ms paused |
+| Calm: the typical post | 22, 2, 15 | 2.5 stolen, 3.3 busy, 1.3 idle, 65.5k rooms, 47 ms paused | 0.7 stolen, 3.4 busy, 2.4 idle, 67.4k rooms, 19 ms paused |
+
+**Nothing was missed, lost, repeated, gapped, reordered or unaudited in 1.5 billion deliveries,** and every room was live at the end. All 2,000,010 rooms were read back from the 19 survivors, and none of 73 million posts was gone. 405 stored posts were in no ledger, which the audit puts down to the killed nodes' last moments.
+
+By the audit, the very last client was live 11.9 s after the death and 91.5 s after the zone. The table's 29 s for half of the machines did not last: the median machine had 236,000 clients waiting again from second 195. Of the posts made in the whole run 22 million failed, and the survivors carried at most half of the load.
+
+**The audit failed.** It counted 337,000 signals after more than 5 s, 9.9 million that no event explains, and 541,000 slow sign-ins. The examples came after the zone, and several involve node 2, which lost up to 3.6 cores and whose streams ended at second 193. The ledgers are gone, and the cases were not followed one by one.
+
+Half of the machines had repaired the first death after 88 s, against a target of 75. No group was left without a majority, but that was close.
+
+## What stands in the way
+
+Calm takes about 4.1 cores of a node, where it took 5.6. The aim was 3.2. The hosts differed between the runs, so part of each difference may be theirs.
+
+| Stage, in cores | Run 7 | Run 10 | After the zone | Aim for calm |
+| --- | --- | --- | --- | --- |
+| Outside the JVM | 1.26 | 0.64 | 0.64 | 0.7 |
+| Workers, with the benchmark's clients in run 10 | 1.28 | 1.15 | 1.58 | 0.85 |
+| The store's threads, without RocksDB's in run 10 | 0.92 | 0.52 | 0.52 | 0.45 |
+| The network's loop | 0.52 | 0.41 | 0.34 | 0.35 |
+| The log's thread | 0.41 | 0.41 | 0.41 | 0.25 |
+| Shared state | 0.34 | 0.21 | 0.27 | 0.1 |
+| Names | 0.20 | 0.05 | 0.26 | 0.05 |
+| The collector | 0.18 | 0.14 | 0.96 | 0.15 |
+
+1. **The log's one thread has not become cheaper, and is now the queue.** Its tasks wait 1.7 ms in calm, 15 after the death and 41 after the zone, and a commit passes it three or four times. It has 0.41 cores in both calm and the recovery, so it is probably at the most that one thread gets on these machines. Split it by shard, or make it cheaper.
+2. **A commit waits for the slowest of three seats,** and some machine is always starved. With the streams' beat on each of four hops, that keeps the typical post near 60 ms, and the p99 at ten or more times the echo's.
+3. **The collector takes a core after the zone,** and the heap grows by 20 MB a second in calm.
+4. **A survivor that loses three cores after the zone falls over,** and its clients' retries load all others.

@@ -1,6 +1,6 @@
 # L763. Thirty machines fail their audit
 
-**Where it stands.** They no longer collapse, and the losses that later runs counted [are traced](../where-the-time-goes.md#every-counted-loss). One kind was real, and is [D1581](D1581-a-death-and-a-zone-lose-posts-that-a-slow-home-missed.md). This stays **open** because no run has passed: the machines run out of CPU, so signals and sign-ins are late. The rest of this page is about the first collapse.
+**Where it stands.** They no longer collapse, and the losses that later runs counted [are traced](../where-the-time-goes.md#every-counted-loss). One kind was real, and is [D1581](D1581-a-death-and-a-zone-lose-posts-that-a-slow-home-missed.md). That is mended, and [the last run](../thirty-machines-with-volumes.md#run-10-the-last) lost and missed nothing. This stays **open** because no run has passed: the machines run out of CPU, so signals and sign-ins are late. The rest of this page is about the first collapse.
 
 **Found by** a model's [run on thirty machines](../thirty-machines.md), at `0d5451cd`.
 

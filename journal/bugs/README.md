@@ -734,3 +734,4 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W1855](W1855-a-stranger-stays-by-trickling.md). A stranger stays for 85 minutes by trickling
 - [T1850](T1850-listing-topics-throws-before-the-logs-are-in-use.md). Listing a shard's topics throws before the logs are in use
 - [D1940](D1940-an-erased-text-stays-where-its-run-was-cut.md). An erased text stays where its run was before it was cut
+- [N1970](N1970-a-watcher-gets-no-connection-on-saturated-cores.md). A watcher gets `NO_CONNECTION` on saturated cores (*open*)
