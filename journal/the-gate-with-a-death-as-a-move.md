@@ -2,6 +2,27 @@
 
 Every run of [the gate's](../benchmarks/README.md#the-gate) rows, the shapes and the peers since [the new store](the-gate-with-the-new-store.md). The machine is a virtual one with 32 cores (an EPYC), and a fresh one for each build. The *wait* is how long all cores together waited for their host.
 
+## The last runs
+
+Each is a whole row with a fresh seed and no samplers, on `077bd924`, on one machine and in this order. The benchmark trained the cache itself, as the gate now does. Every audit passed, and every load was carried. `four` and `quiet-rooms` hold. The last column is `18c8d3ab`, on other machines and other seeds.
+
+| Row | Seed | Wait, s | Calm p99, ms | Cores | Back, s | Worst second, ms | Refused; failed | Before |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `four` | 14842338 | 3 | 18.9 | 2.8 | | 24 | 0; 0 | 43 ms on a busy host, and failed |
+| `death` | 9660897 | 1 | 11.1 | 1.5 | 4.5 | 176 | 1,150; 0 | 4.5 to 5.1 s; 182 to 222 ms |
+| `partition` | 3685571 | 24 | 29.8 | 2.5 | 5.8 from the heal | | 158,533; 118,809 | 7.7 s on a busy host |
+| `five` | 3785775 | 7 | 20.9 | 2.7 | 7.4 | 807 | 10,580; 0 | 10.6 s; 4,915 ms, and failed |
+| `zone` | 1738175 | 1 | 19.7 | 1.8 | 8.5 | 3,162 | 23,590; 0 | 10.0 s; 1,417 ms |
+| `dense-death` | 10715628 | 2 | 50.4 | 5.2 | 9.4 | 8,061 | 260,823; 2,837 | 10.8 s, above capacity |
+| `quiet-rooms` | 8512677 | 4 | 21.4 | 3.7 | 11.6 | 1,012 | 57,819; 571 | 17.0 s on an earlier build |
+| `busy` | 2477532 | 0 | 18.6 | 2.2, or 67 µs a post | | 33 | 0; 0 | 23 ms; 80 µs |
+| `everyday` | 14940980 | 1 | 11.5 | Just over 1.1 | | 17 | 0; 0 | 12.2 ms; 1.2 cores |
+| `death` | 3696374 | 0 | 10.7 | 1.4 | 4.4 | 168 | 1,083; 0 | |
+
+Two figures are worse than before: `zone`'s worst second, and `dense-death`'s calm p99, which was 43 ms. Neither is traced. `four` took 20 ms on `d9cf6ba9` on a quieter host, so its step from 43 ms is mostly the host's. `dense-death` and `quiet-rooms` have each failed on an earlier build for refusals just past the audit's 10 s, and have passed only this once since.
+
+Not run on any of these builds: `sick-machine`, `zone-in-repair`, `empty-return` without past members, `surge`, and the whole of `stadium` and `flood`.
+
 ## The runs on the way
 
 Each was made once, on the workload's own seed or one of an earlier failure, with `benchmarks/machines/look.py`. Most are **shorter than the gate's rows**, with the fault moved forward. A *watched* run has agents in two nodes, which take about 0.1 cores, and a profiler in one. A and B ran without the trained cache.
@@ -47,7 +68,7 @@ Each was made once, on the workload's own seed or one of an earlier failure, wit
 | `busy` after 70 s, watched | F | 5 | 23 | 2.6 | | 39 | 0; 0 | Passes, at 79 µs |
 | `busy`, watched | G | 1 | 20 | 2.5 | | 30 | 0; 0 | Passes, at 74 µs |
 
-Only D and E shared a machine, so only that pair shows one change by itself. `five` took 6.8 to 9.5 s on builds with the same design, and did not recover while its host took 3.6 of its 30 cores. It has next to no slack.
+Of these builds only D and E shared a machine, so only that pair shows one change by itself. `five` took 6.8 to 9.5 s on builds with the same design, and did not recover while its host took 3.6 of its 30 cores. It has next to no slack.
 
 ## The peers and the shapes
 
