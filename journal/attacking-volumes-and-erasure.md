@@ -67,3 +67,11 @@ A run of the whole suite at `5aeb472c` shared its cores with other work, and six
 | `RollingRestartTest` | Twice a node took so long to start, once 17 s, that the next drained without it, and names were lost. It passed unchanged on quiet cores. The first failure also suggests that a drain can end before a node that has just returned serves its seats, which is not traced |
 
 **The audit is looser in one way.** Once a starved node has handed over rooms, any fault that is felt explains the signals of all rooms that began there. The ledgers do not say where each room went.
+
+## The last code
+
+At `9aef208c`, on an idle machine, the suite failed only `TwoFaultsTest`: its client got no signal. The room had come back within 3.5 s, which a death as a move allows. In six of eight runs of a probe there was no signal, and a post went through while both nodes were paused.
+
+The test now demands a signal or the client's own post within the same 5 s. A second case, whose room cannot return, keeps the old demand. A second reader refused the first replacement, which gave the post no deadline, and proposed this one. One of ten runs then failed in a new last step, on an `unavailable` just after the nodes had resumed. That step now retries, as the protocol asks.
+
+`bin/verify faults --seed 1971` and the chat checker's seed 1972 passed on that code. In `erasing` all readers agreed, but its default time limit ended it before the files were clean.
