@@ -190,7 +190,8 @@ threading.excepthook = lambda failure: (failures.append(failure), threading.__ex
 signal.signal(signal.SIGTERM, lambda *_: sys.exit("Stopped"))  # So that its cuts are undone.
 if joins_at() is not None and start is None:
     sys.exit("This node joins later, so it needs --start")
-watcher = None if is_reading or os.environ.get("WATCH") == "off" else Watcher(option("--out"), index, addresses, option("--data"))
+samples = os.path.join(option("--out"), "restart") if is_reading else option("--out")
+watcher = None if os.environ.get("WATCH") == "off" else Watcher(samples, index, addresses, option("--data"))
 try:
     if joins_at() is None:
         launch()

@@ -64,6 +64,7 @@ class Watcher:
     def __init__(self, folder, index, addresses, data):
         Path(folder).mkdir(parents=True, exist_ok=True)
         self.stem, self.data, self.pid = Path(folder).resolve() / f"machine{index}", data, None
+        self.attached = None
         self.log = open(f"{self.stem}.log", "a", buffering=1)
         self.jdk = subprocess.check_output(["bash", "-c", 'source "$0" && echo "$JAVA_HOME"', ROOT / "bin/common.sh"], text=True).strip()
         self.agent = self.build_agent()
@@ -96,7 +97,8 @@ class Watcher:
             subprocess.run([f"{self.jdk}/bin/jcmd", str(self.pid), "JVMTI.agent_load", agent, f'"{options}"'])
 
     def note(self, line):
-        if line.startswith('{"line":"Started"'):
+        if self.attached != self.pid and (line.startswith('{"line":"Started"') or "The admin endpoint is at" in line):
+            self.attached = self.pid
             threading.Thread(target=self.attach, daemon=True).start()
         if not line.startswith('{"line":"Sample"'):
             self.log.write(f"{time.time():.3f} {line.rstrip()}\n")
