@@ -4,7 +4,7 @@
 
   <groupId>dev.troupe</groupId>
   <artifactId>troupe</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.1.0</version>
   <packaging>pom</packaging>
   <name>Troupe</name>
   <description>Erlang/OTP's model as a Java library</description>

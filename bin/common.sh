@@ -22,6 +22,20 @@ maven() {
   (cd "$root" && "$(command -v mvn || echo ./mvnw)" --batch-mode --no-transfer-progress "$@")
 }
 
+project_version() { sed -n '/<version>/{s|.*<version>\(.*\)</version>.*|\1|p;q;}' "$root/pom.xml"; }
+
+# The jars from a build of another version would lie on the class path beside the new ones.
+drop_other_versions() {
+  local jar version
+  version=$(project_version)
+  for jar in "$root"/*/target/*.jar; do
+    case $jar in
+      *-"$version".jar | *-"$version"-tests.jar | *'/*.jar') ;;
+      *) rm -rf "$jar" "${jar%/*}"/{lib,built} ;;
+    esac
+  done
+}
+
 # is_built MODULE SOURCES: whether nothing in any module's src/SOURCES has changed since its last build.
 is_built() {
   local stamp=$root/$1/target/built
@@ -42,6 +56,7 @@ build() (
   for module in ${1//,/ }; do is_built "$module" "$sources" || stale=true; done
   [ -n "$stale" ] || return 0
   echo "Building ${1//,/, } ..." >&2
+  drop_other_versions
   for module in ${1//,/ }; do rm -rf "$root/$module/target/lib"; done
   maven --quiet --projects "$1" --also-make "$skip" package >&2
   for module in ${1//,/ }; do touch "$root/$module/target/built"; done

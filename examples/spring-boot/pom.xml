@@ -23,7 +23,7 @@
       <dependency>
         <groupId>dev.troupe</groupId>
         <artifactId>bom</artifactId>
-        <version>0.1.0-SNAPSHOT</version>
+        <version>0.1.0</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>

@@ -134,7 +134,7 @@ class SpringBootCheck {
     Path project = folder.resolve("wallets");
     Release.run("cp", "-R", Release.CHECKOUT.resolve("examples/spring-boot"), project);
     Path pom = project.resolve("pom.xml");
-    edit(pom, "[0-9.]+-SNAPSHOT", Release.VERSION);
+    edit(pom, "(bom</artifactId>\\s*<version>)[^<]*", "$1" + Release.VERSION);
     edit(pom, "(starter-parent</artifactId>\\s*<version>)[^<]*", "$1" + boot);
     edit(
         pom,
