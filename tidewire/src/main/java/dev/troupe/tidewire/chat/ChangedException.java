@@ -9,7 +9,7 @@ public final class ChangedException extends RuntimeException {
   private final long era;
   private final long number;
 
-  ChangedException(String message, Version current) {
+  public ChangedException(String message, Version current) {
     super(message);
     era = current.era();
     number = current.number();

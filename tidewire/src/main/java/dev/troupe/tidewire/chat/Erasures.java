@@ -1,5 +1,8 @@
 package dev.troupe.tidewire.chat;
 
+import dev.troupe.tidewire.chat.member.MemberLists;
+import dev.troupe.tidewire.chat.room.Moderator;
+import dev.troupe.tidewire.chat.room.Room;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;

@@ -4,7 +4,7 @@ package dev.troupe.tidewire.chat;
 public final class OvertakenException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  OvertakenException() {
+  public OvertakenException() {
     super("The request has waited, and might undo a later one. Send it again if it still holds");
   }
 }

@@ -20,7 +20,7 @@ public record Post(String author, String text, @Nullable String data, long tag) 
   }
 
   /** The length of its text and its data together. */
-  int length() {
+  public int length() {
     return text.length() + (data == null ? 0 : data.length());
   }
 }

@@ -20,7 +20,7 @@ public final class Rejections {
         .map(why -> why.substring(BECAUSE.length()));
   }
 
-  static String of(Ruling refusal) {
+  public static String of(Ruling refusal) {
     return refusal.reason() == null ? FORBIDDEN : BECAUSE + refusal.reason();
   }
 }

@@ -54,7 +54,7 @@ public sealed interface Request extends SessionMessage {
       this(tag, room, text, null, key, madeAt);
     }
 
-    Post by(String author) {
+    public Post by(String author) {
       return new Post(author, text, data, tag);
     }
   }

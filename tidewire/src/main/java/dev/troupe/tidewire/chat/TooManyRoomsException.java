@@ -2,7 +2,7 @@ package dev.troupe.tidewire.chat;
 
 /** A user could not be made a member, since it is in {@link Chat#MAX_ROOMS_OF_USER} rooms. */
 public final class TooManyRoomsException extends IllegalStateException {
-  TooManyRoomsException(String user) {
+  public TooManyRoomsException(String user) {
     super(
         "'"
             + user

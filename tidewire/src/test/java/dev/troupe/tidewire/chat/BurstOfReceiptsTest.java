@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.tidewire.chat.forwarder.FromUser;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 

@@ -16,6 +16,7 @@ import dev.troupe.tidewire.chat.Notice.Members;
 import dev.troupe.tidewire.chat.Notice.Online;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.tidewire.chat.session.Change;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import java.lang.reflect.InvocationHandler;

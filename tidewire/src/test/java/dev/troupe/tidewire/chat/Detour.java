@@ -4,19 +4,19 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 
 /** Lets a test delay or replace what one method of a real object does. */
-final class Detour {
-  interface RealCall {
+public final class Detour {
+  public interface RealCall {
     Object call();
   }
 
-  interface Change {
+  public interface Change {
     Object apply(RealCall real);
   }
 
   private Detour() {}
 
   /** The real thing, but for one method, whose real call is given to {@code change}. */
-  static <T> T of(Class<T> type, Object real, String method, Change change) {
+  public static <T> T of(Class<T> type, Object real, String method, Change change) {
     InvocationHandler handler =
         (_, called, arguments) -> {
           RealCall call =

@@ -9,6 +9,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.tidewire.chat.room.Room;
 import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.List;

@@ -22,42 +22,42 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One node with the chat, whose reads of records and of history a test can watch and hold up. */
-final class Household implements AutoCloseable {
-  static final String ROOM = "attic";
+public final class Household implements AutoCloseable {
+  public static final String ROOM = "attic";
 
   /** Each read of a record, as its reader has it. */
-  final Queue<CompletableFuture<?>> reads = new ConcurrentLinkedQueue<>();
+  public final Queue<CompletableFuture<?>> reads = new ConcurrentLinkedQueue<>();
 
   final CompletableFuture<Boolean> aPageIsRead = new CompletableFuture<>();
-  volatile CompletableFuture<Boolean> readsEnd = CompletableFuture.completedFuture(true);
+  public volatile CompletableFuture<Boolean> readsEnd = CompletableFuture.completedFuture(true);
   volatile CompletableFuture<Boolean> pagesArrive = CompletableFuture.completedFuture(true);
 
-  final Node node =
+  public final Node node =
       Node.builder()
           .unsafeSingleCopy()
           .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
           .start()
           .awaitReady(PATIENCE);
-  final Chat chat;
+  public final Chat chat;
 
   private @Nullable RecordStore<Stays> records;
 
-  Household() {
+  public Household() {
     this(Chat.KEEP_POSTS, UnaryOperator.identity());
   }
 
-  Household(Duration keepPosts, UnaryOperator<Node> faults) {
+  public Household(Duration keepPosts, UnaryOperator<Node> faults) {
     var limit = new RestartLimit(3, Duration.ofSeconds(1));
     chat = new Chat(faults.apply(withSlowPages(withSlowReads())), limit, keepPosts, Hooks.none());
     chat.whenMembersAreListed().join();
   }
 
-  Position post(String text) {
+  public Position post(String text) {
     chat.backend().publish(ROOM, new Post("host", text, 0), null).join();
     return chat.rooms().get(ROOM).head().join();
   }
 
-  void close(Person person) {
+  public void close(Person person) {
     CompletableFuture<?> down = node.whenDown(person.session());
     person.send(new Request.Close());
     down.join();
@@ -69,7 +69,7 @@ final class Household implements AutoCloseable {
     promise.commit(promise.value().after(effects)).join();
   }
 
-  void writeUnheard(Effect... effects) {
+  public void writeUnheard(Effect... effects) {
     writeUnheard(List.of(effects));
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.tidewire.chat.member.Enrolment;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;

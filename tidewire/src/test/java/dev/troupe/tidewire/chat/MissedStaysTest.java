@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.process.Reason;
+import dev.troupe.tidewire.chat.forwarder.FromUser;
 import dev.troupe.tidewire.stays.Effect;
 import dev.troupe.tidewire.stays.Stay;
 import dev.troupe.tidewire.stays.Stays;

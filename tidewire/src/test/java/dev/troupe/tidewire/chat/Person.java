@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.tidewire.chat.session.Change;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import java.time.Duration;
@@ -26,15 +27,15 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A client that keeps its positions, and all that it is told. */
-final class Person implements Client {
-  static final Duration PATIENCE = Duration.ofSeconds(30);
+public final class Person implements Client {
+  public static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  final Map<String, Position> positions = new ConcurrentHashMap<>();
-  final BlockingQueue<Event<Post>> events = new LinkedBlockingQueue<>();
-  final BlockingQueue<Notice> notices = new LinkedBlockingQueue<>();
-  final CompletableFuture<Reason> failure = new CompletableFuture<>();
+  public final Map<String, Position> positions = new ConcurrentHashMap<>();
+  public final BlockingQueue<Event<Post>> events = new LinkedBlockingQueue<>();
+  public final BlockingQueue<Notice> notices = new LinkedBlockingQueue<>();
+  public final CompletableFuture<Reason> failure = new CompletableFuture<>();
   final CompletableFuture<Long> dismissedAt = new CompletableFuture<>();
-  volatile CompletableFuture<?> reading = CompletableFuture.completedFuture(true);
+  public volatile CompletableFuture<?> reading = CompletableFuture.completedFuture(true);
   volatile Runnable beforeCapacity = () -> {};
   volatile Duration forEachReplayedPost = Duration.ZERO;
   volatile @Nullable Cursor cursor;
@@ -50,7 +51,7 @@ final class Person implements Client {
   private volatile @Nullable Pid<SessionMessage> session;
   private volatile boolean returning;
 
-  Person(Chat chat, String name, String... rooms) {
+  public Person(Chat chat, String name, String... rooms) {
     this(chat, name, (Map<String, Position>) null, rooms);
   }
 
@@ -150,11 +151,11 @@ final class Person implements Client {
     failure.complete(reason);
   }
 
-  Pid<SessionMessage> session() {
+  public Pid<SessionMessage> session() {
     return Objects.requireNonNull(session);
   }
 
-  void send(Request request) {
+  public void send(Request request) {
     session().send(request);
   }
 
@@ -162,7 +163,7 @@ final class Person implements Client {
    * Changes all these rooms at once, and returns when each change is done. One that runs out of its
    * 3 s is sent again, as a client would.
    */
-  void insist(List<String> rooms, BiFunction<Long, String, Request> change) {
+  public void insist(List<String> rooms, BiFunction<Long, String, Request> change) {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     var sentAt = new long[rooms.size()];
     LongConsumer ask =
@@ -192,12 +193,12 @@ final class Person implements Client {
     return next(Notice.Answer.class);
   }
 
-  Notice.Answer say(String room, String text) {
+  public Notice.Answer say(String room, String text) {
     return say(room, text, null);
   }
 
   /** Skips notices of other types. */
-  <N extends Notice> N next(Class<N> type) {
+  public <N extends Notice> N next(Class<N> type) {
     Notice notice = take(notices);
     return type.isInstance(notice) ? type.cast(notice) : next(type);
   }
@@ -217,7 +218,7 @@ final class Person implements Client {
   }
 
   /** The texts of the posts up to {@code last}, with the type's name for any event but Live. */
-  List<String> hearUpTo(String last) {
+  public List<String> hearUpTo(String last) {
     var heard = new ArrayList<String>();
     while (heard.isEmpty() || !heard.getLast().equals(last)) {
       note(take(events), heard);

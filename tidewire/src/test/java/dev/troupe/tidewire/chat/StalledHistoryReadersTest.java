@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.tidewire.chat.session.WaitingPages;
 import dev.troupe.topics.Event;
 import java.time.Duration;
 import java.util.List;

@@ -4,6 +4,7 @@ import static dev.troupe.tidewire.chat.Household.ROOM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.tidewire.chat.forwarder.ForwarderMessage;
 import dev.troupe.tidewire.lease.Lapses;
 import dev.troupe.tidewire.stays.Effect;
 import dev.troupe.tidewire.stays.Revision;

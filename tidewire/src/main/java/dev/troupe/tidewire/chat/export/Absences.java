@@ -1,0 +1,317 @@
+package dev.troupe.tidewire.chat.export;
+
+import dev.troupe.node.Node;
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.StateUnavailableException;
+import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.Missed;
+import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.membership.Fanout;
+import dev.troupe.tidewire.stays.Stay;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Exporter;
+import dev.troupe.topics.Revision;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the members who were offline for each post of an export, and so for none on a post's path.
+ *
+ * <p>Invariant: a member is left out only if it had a session after the post was stored, or is not
+ * owed the post. So one who has come back meanwhile is left out, and one in doubt is told of.
+ *
+ * <p>A list may lack members while one of its homes is away. Those that it has are told of at once,
+ * and the posts are not {@linkplain #whenSafe safe} before the rest have been.
+ */
+final class Absences implements Exporter<Post> {
+  private static final Logger LOG = LoggerFactory.getLogger(Absences.class);
+  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(2);
+
+  /** Beyond that, rooms with incomplete lists hold up their export. */
+  private static final long MOST_BYTES_IN_DOUBT = Runtime.getRuntime().maxMemory() / 64;
+
+  private static final int BYTES_A_POST = 256;
+  private static final int BYTES_A_MEMBER = 96;
+
+  private record Look() {}
+
+  private record Roll(List<String> users, boolean isComplete) {}
+
+  /** A room's posts since its list was last complete, and who was on the list for all of them. */
+  private static final class Doubt {
+    final List<Event.Published<Post>> posts = new ArrayList<>();
+    final Set<String> told;
+    final CompletableFuture<Void> settled = new CompletableFuture<>();
+    long bytes;
+    int batches;
+
+    Doubt(List<String> told) {
+      this.told = new HashSet<>(told);
+    }
+
+    /** Nobody may be told of a text that is gone by then. */
+    void onNotice(Event.Published<Post> notice) {
+      switch (notice.revision()) {
+        case Revision.Withdrawal(var gone) ->
+            posts.removeIf(it -> gone.contains(it.position().offset()));
+        case Revision.Clearing _ -> posts.clear();
+        case Revision.Replacement(long offset) ->
+            posts.replaceAll(it -> it.position().offset() == offset ? edited(it, notice) : it);
+        case null, default -> {}
+      }
+    }
+
+    private static Event.Published<Post> edited(
+        Event.Published<Post> post, Event.Published<Post> edit) {
+      var revision = new Revision.Replaced(edit.position().offset(), edit.timeMillis());
+      return new Event.Published<>(
+          post.topic(), post.position(), post.key(), edit.message(), post.timeMillis(), revision);
+    }
+  }
+
+  private final Chat chat;
+  private final Missed.Notifier notifier;
+
+  /** It guards the doubts' contents too, and has the notifier called once at a time. */
+  private final Lock lock = new ReentrantLock();
+
+  private final Map<String, Doubt> doubts = new ConcurrentHashMap<>();
+  private long bytesInDoubt;
+
+  Absences(Node node, Chat chat, Missed.Notifier notifier) {
+    this.chat = chat;
+    this.notifier = notifier;
+    node.<Look>spawn(
+            (self, look) -> {
+              settleWhatIsComplete();
+              self.sendAfter(BETWEEN_LOOKS, look);
+            })
+        .send(new Look());
+  }
+
+  @Override
+  public void export(List<Event<Post>> events) throws Exception {
+    var byRoom = new LinkedHashMap<String, List<Event.Published<Post>>>();
+    for (Event<Post> event : events) {
+      if (event instanceof Event.Published<Post> post && !post.isNotice()) {
+        byRoom.computeIfAbsent(post.topic(), _ -> new ArrayList<>()).add(post);
+      }
+    }
+    Map<String, Roll> rolls = Fanout.readEach(byRoom.keySet(), this::rollOf).get();
+    var members = new HashMap<String, List<String>>();
+    rolls.forEach((room, roll) -> members.put(room, roll.users()));
+    rolls.values().removeIf(Roll::isComplete);
+    lock.lock();
+    try {
+      if (!rolls.isEmpty() && bytesInDoubt > MOST_BYTES_IN_DOUBT) {
+        throw new StateUnavailableException(
+            "The lists of the members of %s may be incomplete".formatted(rolls.keySet()));
+      }
+      tell(byRoom, members);
+      rolls.forEach(
+          (room, roll) -> doubt(room, byRoom.getOrDefault(room, List.of()), roll.users()));
+      for (Event<Post> event : events) {
+        if (event instanceof Event.Published<Post> it
+            && doubts.get(it.topic()) instanceof Doubt doubt) {
+          doubt.onNotice(it);
+        }
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Override
+  public CompletableFuture<?> whenSafe(String room) {
+    return doubts.get(room) instanceof Doubt doubt
+        ? doubt.settled
+        : CompletableFuture.completedFuture(room);
+  }
+
+  private void doubt(String room, List<Event.Published<Post>> posts, List<String> told) {
+    Doubt doubt = doubts.computeIfAbsent(room, _ -> new Doubt(told));
+    long bytes = doubt.batches == 0 ? (long) BYTES_A_MEMBER * told.size() : 0;
+    for (Event.Published<Post> post : posts) {
+      bytes += BYTES_A_POST + (long) Character.BYTES * post.message().length();
+    }
+    doubt.told.retainAll(Set.copyOf(told));
+    doubt.posts.addAll(posts);
+    doubt.bytes += bytes;
+    doubt.batches++;
+    bytesInDoubt += bytes;
+  }
+
+  /** Only a list that was read after a room's last post in doubt can settle it. */
+  private void settleWhatIsComplete() {
+    try {
+      Map<String, Integer> counts = new HashMap<>();
+      lock.lock();
+      try {
+        doubts.forEach((room, doubt) -> counts.put(room, doubt.batches));
+      } finally {
+        lock.unlock();
+      }
+      Map<String, Roll> rolls = Fanout.readEach(counts.keySet(), this::rollOrDoubt).get();
+      rolls.values().removeIf(roll -> !roll.isComplete());
+      if (!rolls.isEmpty()) {
+        settle(rolls, counts);
+      }
+    } catch (Exception failure) {
+      LOG.debug("Some members who were offline cannot be told of yet", failure);
+    }
+  }
+
+  private CompletableFuture<Roll> rollOrDoubt(String room) {
+    return rollOf(room).exceptionally(_ -> new Roll(List.of(), false));
+  }
+
+  private void settle(Map<String, Roll> rolls, Map<String, Integer> counts) throws Exception {
+    lock.lock();
+    try {
+      var posts = new HashMap<String, List<Event.Published<Post>>>();
+      var untold = new HashMap<String, List<String>>();
+      rolls.forEach(
+          (room, roll) -> {
+            Doubt doubt = Objects.requireNonNull(doubts.get(room));
+            if (doubt.batches == counts.getOrDefault(room, -1)) {
+              posts.put(room, doubt.posts);
+              untold.put(
+                  room, roll.users().stream().filter(it -> !doubt.told.contains(it)).toList());
+            }
+          });
+      tell(posts, untold);
+      for (String room : posts.keySet()) {
+        Doubt doubt = Objects.requireNonNull(doubts.remove(room));
+        bytesInDoubt -= doubt.bytes;
+        doubt.settled.complete(null);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void tell(
+      Map<String, List<Event.Published<Post>>> byRoom, Map<String, List<String>> members)
+      throws Exception {
+    var offline = new HashSet<String>();
+    members.values().forEach(offline::addAll);
+    offline.removeAll(chat.witnesses().sessionsOf(offline).get().keySet());
+    Map<String, Map<String, Long>> joins =
+        Fanout.readEach(offline, user -> joinsOf(user, byRoom.keySet())).get();
+    var calls = new Calls(notifier);
+    for (var room : byRoom.entrySet()) {
+      var joined = new LinkedHashMap<String, Long>();
+      for (String user : members.getOrDefault(room.getKey(), List.of())) {
+        if (joins.getOrDefault(user, Map.of()).get(room.getKey()) instanceof Long offset) {
+          joined.put(user, offset);
+        }
+      }
+      addInRuns(room.getValue(), joined, calls);
+    }
+    calls.flush();
+  }
+
+  private CompletableFuture<Roll> rollOf(String room) {
+    SharedSet<String> list = chat.memberLists().of(room);
+    return chat.memberLists()
+        .list(room)
+        .thenCompose(
+            found -> {
+              if (found.total() > Missed.MAX_MEMBERS) {
+                return CompletableFuture.completedFuture(new Roll(List.of(), true));
+              }
+              return found.hasMore()
+                  ? list.excerpt(2 * Missed.MAX_MEMBERS)
+                      .thenApply(all -> new Roll(all.first(), found.isComplete()))
+                  : CompletableFuture.completedFuture(new Roll(found.first(), found.isComplete()));
+            });
+  }
+
+  /** The offsets at which a user has joined those of these rooms that it is in. */
+  private CompletableFuture<Map<String, Long>> joinsOf(String user, Set<String> rooms) {
+    return chat.memberships()
+        .read(user)
+        .thenApply(
+            stays -> {
+              var joins = new HashMap<String, Long>();
+              for (Map.Entry<String, Stay> stay : stays.open().entrySet()) {
+                if (rooms.contains(stay.getKey())) {
+                  joins.put(stay.getKey(), stay.getValue().from().offset());
+                }
+              }
+              return joins;
+            });
+  }
+
+  /** Posts that follow each other share an entry if the same users have missed them. */
+  private static void addInRuns(
+      List<Event.Published<Post>> posts, Map<String, Long> joined, Calls calls) throws Exception {
+    int first = 0;
+    List<String> users = List.of();
+    for (int index = 0; index < posts.size(); index++) {
+      List<String> owed = whoIsOwed(posts.get(index), joined);
+      if (!owed.equals(users)) {
+        calls.add(posts.subList(first, index), users);
+        first = index;
+        users = owed;
+      }
+    }
+    calls.add(posts.subList(first, posts.size()), users);
+  }
+
+  private static List<String> whoIsOwed(Event.Published<Post> post, Map<String, Long> joined) {
+    return joined.entrySet().stream()
+        .filter(
+            it ->
+                it.getValue() < post.position().offset()
+                    && !it.getKey().equals(post.message().author()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /**
+   * Each of a batch's thousands of posts may have thousands of users, so it takes several calls.
+   */
+  private static final class Calls {
+    private static final int ENOUGH_USERS = 50_000;
+
+    private final Missed.Notifier notifier;
+    private final List<Missed> unsent = new ArrayList<>();
+    private int users;
+
+    Calls(Missed.Notifier notifier) {
+      this.notifier = notifier;
+    }
+
+    void add(List<Event.Published<Post>> posts, List<String> offline) throws Exception {
+      if (!offline.isEmpty()) {
+        unsent.add(new Missed(posts.getFirst().topic(), List.copyOf(posts), offline));
+        users += offline.size();
+      }
+      if (users >= ENOUGH_USERS) {
+        flush();
+      }
+    }
+
+    void flush() throws Exception {
+      if (!unsent.isEmpty()) {
+        notifier.onMissed(List.copyOf(unsent));
+        unsent.clear();
+        users = 0;
+      }
+    }
+  }
+}

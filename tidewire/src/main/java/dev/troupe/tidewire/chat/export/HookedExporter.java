@@ -1,0 +1,59 @@
+package dev.troupe.tidewire.chat.export;
+
+import dev.troupe.node.Node;
+import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.Hooks;
+import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.chat.room.Verdicts;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Exporter;
+import dev.troupe.topics.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Passes durable posts to each of the hooks that want them, one after another. */
+public record HookedExporter(List<Exporter<Post>> parts) implements Exporter<Post> {
+  /** None if the hooks want no posts, since an export costs each room a second write. */
+  public static Optional<Exporter<Post>> of(Node node, Chat chat) {
+    Hooks hooks = chat.hooks();
+    var parts = new ArrayList<Exporter<Post>>();
+    hooks.exporter().ifPresent(parts::add);
+    if (chat.keepsPosts()
+        && Verdicts.overrides(hooks, "onPublished", String.class, Position.class, Post.class)) {
+      parts.add(events -> events.forEach(event -> tell(hooks, event)));
+    }
+    hooks.notifier().ifPresent(notifier -> parts.add(new Absences(node, chat, notifier)));
+    return parts.isEmpty() ? Optional.empty() : Optional.of(new HookedExporter(List.copyOf(parts)));
+  }
+
+  @Override
+  public void export(List<Event<Post>> events) throws Exception {
+    for (Exporter<Post> part : parts) {
+      part.export(events);
+    }
+  }
+
+  /** Nobody is notified a second time. */
+  @Override
+  public void exportAgain(List<Event<Post>> events) throws Exception {
+    for (Exporter<Post> part : parts) {
+      if (!(part instanceof Absences)) {
+        part.exportAgain(events);
+      }
+    }
+  }
+
+  @Override
+  public CompletableFuture<?> whenSafe(String room) {
+    return CompletableFuture.allOf(
+        parts.stream().map(part -> part.whenSafe(room)).toArray(CompletableFuture[]::new));
+  }
+
+  private static void tell(Hooks hooks, Event<Post> event) {
+    if (event instanceof Event.Published<Post> post && !post.isNotice()) {
+      hooks.onPublished(post.topic(), post.position(), post.message());
+    }
+  }
+}

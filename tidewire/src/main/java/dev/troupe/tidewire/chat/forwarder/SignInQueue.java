@@ -1,0 +1,156 @@
+package dev.troupe.tidewire.chat.forwarder;
+
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Processes;
+import dev.troupe.process.WorkClass;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Lets a crowd of clients sign in as fast as the workers have time for it. Otherwise each step of a
+ * sign-in waits behind the whole crowd's, and so do the clients that only wait for their rooms.
+ *
+ * <p>It begins a slice, and the next waits first behind the recovery that is queued by then, and
+ * then behind the live work. So the crowd slows down as soon as posts wait, and does not care how
+ * long a read takes. On a node that live work alone fills, the slices grow with time. Thread-safe.
+ */
+public final class SignInQueue {
+  private static final int SLICE = 512;
+
+  /** A slice doubles once a crowd has lasted so long, and again after as long. */
+  private static final Duration BETWEEN_DOUBLINGS = Duration.ofSeconds(4);
+
+  private static final int MOST_DOUBLINGS = 2;
+
+  /** More are not open at once, however slow their reads are. */
+  static final int MOST_OPEN = 32_768;
+
+  /** So few are no crowd, and need not give way to posts. */
+  private static final int A_FEW = 16;
+
+  /**
+   * A sign-in may never end, as in a cut. So half of those that are open stop counting so often.
+   */
+  private static final Duration HALF_LIFE = Duration.ofMillis(250);
+
+  private static final int TICKS_A_SECOND = (int) Duration.ofSeconds(1).dividedBy(HALF_LIFE);
+
+  private enum Call {
+    TICK,
+    LOOK,
+    NEXT_SLICE
+  }
+
+  private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger open = new AtomicInteger();
+  private final AtomicInteger endedLately = new AtomicInteger();
+  private volatile int crowdedTicks;
+
+  private final BooleanSupplier isOverloaded;
+  private final Pid<Call> usher;
+
+  public SignInQueue(Processes node, BooleanSupplier isOverloaded) {
+    this.isOverloaded = isOverloaded;
+    usher = node.spawn(new Usher());
+  }
+
+  public <T> CompletableFuture<T> add(Supplier<CompletableFuture<T>> begin) {
+    if (waiting.isEmpty() && open.get() < SLICE) {
+      return (open.getAndIncrement() < A_FEW ? WorkClass.LIVE : WorkClass.RECOVERY).call(begin);
+    }
+    var turn = new CompletableFuture<Boolean>();
+    CompletableFuture<T> begun = turn.thenCompose(_ -> begin.get());
+    enqueue(() -> turn.complete(true));
+    return begun;
+  }
+
+  /** For one of a crowd, such as the forwarders that sign their sessions in again after a heal. */
+  void enqueue(Runnable begin) {
+    boolean isFirst = waiting.isEmpty();
+    waiting.add(begin);
+    if (isFirst) {
+      usher.send(Call.LOOK);
+    }
+  }
+
+  /** Whether many are signing in, or the node has not been calm for a second since they were. */
+  public boolean isCrowded() {
+    return crowdedTicks > 0 || areMany();
+  }
+
+  public void onSignedIn() {
+    endedLately.incrementAndGet();
+    if (open.updateAndGet(count -> Math.max(0, count - 1)) == MOST_OPEN - SLICE) {
+      usher.send(Call.LOOK);
+    }
+  }
+
+  private boolean areMany() {
+    return open.get() >= SLICE || !waiting.isEmpty();
+  }
+
+  /** While many end, those that are open are real. */
+  private void onTick() {
+    boolean goesOn = areMany() || (crowdedTicks > 0 && isOverloaded.getAsBoolean());
+    crowdedTicks = goesOn ? TICKS_A_SECOND : Math.max(0, crowdedTicks - 1);
+    if (endedLately.getAndSet(0) < SLICE) {
+      open.updateAndGet(count -> count / 2);
+    }
+  }
+
+  /** It begins the sign-ins that have waited, since what a session begins would end with it. */
+  private final class Usher implements Behavior<Call> {
+    private boolean isDue;
+    private int ticksOfTheCrowd;
+
+    @Override
+    public void onStart(Context<Call> self) {
+      self.setUrgent(true); // Each slice has had its wait.
+      self.sendEvery(HALF_LIFE, Call.TICK);
+    }
+
+    @Override
+    public void onMessage(Context<Call> self, Call call) {
+      if (call == Call.TICK) {
+        onTick();
+        ticksOfTheCrowd = crowdedTicks > 0 ? ticksOfTheCrowd + 1 : 0;
+      } else if (call == Call.NEXT_SLICE) {
+        isDue = false;
+        long doublings = ticksOfTheCrowd / BETWEEN_DOUBLINGS.dividedBy(HALF_LIFE);
+        int slice = Math.min(SLICE << Math.min(MOST_DOUBLINGS, doublings), MOST_OPEN - open.get());
+        for (int i = 0; i < slice && waiting.poll() instanceof Runnable next; i++) {
+          open.incrementAndGet();
+          WorkClass.RECOVERY.run(next);
+        }
+      }
+      if (!isDue && !waiting.isEmpty() && open.get() <= MOST_OPEN - SLICE) {
+        isDue = true;
+        WorkClass.RECOVERY.run(() -> self.processes().spawn(new Placeholder(self.pid())));
+      }
+    }
+  }
+
+  /**
+   * It stands in the workers' queues. Its start is recovery, and its timer waits with all that
+   * comes from the network. A message to the usher itself would be taken at once.
+   */
+  private record Placeholder(Pid<Call> usher) implements Behavior<Call> {
+    @Override
+    public void onStart(Context<Call> self) {
+      self.sendAfter(Duration.ofNanos(1), Call.NEXT_SLICE);
+    }
+
+    @Override
+    public void onMessage(Context<Call> self, Call call) {
+      usher.send(call);
+      self.stop();
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package dev.troupe.tidewire.chat.member;
+
+import dev.troupe.tidewire.chat.session.Change;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the joins and leaves that a node has with the clerks. A crowd that began all at once would
+ * miss its deadline together, and try again. Thread-safe.
+ */
+public final class ChangeQueue {
+  /** That leaves a change half of its time. */
+  private static final long LONGEST_WAIT = Change.ANSWER_WITHIN.toNanos() / 2;
+
+  private record Waiter(
+      CompletableFuture<Boolean> turn, CompletableFuture<Boolean> over, long since) {}
+
+  private final LongSupplier clock;
+  private final Queue<Waiter> waiting = new ArrayDeque<>();
+  private int free;
+
+  public ChangeQueue(int places, LongSupplier clock) {
+    this.clock = clock;
+    free = places;
+  }
+
+  /**
+   * Completes with true at the change's turn, or with false if that would be too late.
+   *
+   * @param over frees the place. That also happens in time by itself, since a session may be killed
+   */
+  public CompletableFuture<Boolean> enter(CompletableFuture<Boolean> over) {
+    var waiter = new Waiter(new CompletableFuture<>(), over, clock.getAsLong());
+    synchronized (this) {
+      if (free == 0) {
+        waiting.add(waiter);
+        return waiter.turn();
+      }
+      free--;
+    }
+    begin(waiter);
+    return waiter.turn();
+  }
+
+  private void begin(Waiter waiter) {
+    waiter.turn().complete(true);
+    var _ =
+        waiter
+            .over()
+            .copy()
+            .completeOnTimeout(true, Change.ANSWER_WITHIN.toMillis(), TimeUnit.MILLISECONDS)
+            .thenRun(this::passOn);
+  }
+
+  private void passOn() {
+    while (next() instanceof Waiter waiter) {
+      if (clock.getAsLong() - waiter.since() < LONGEST_WAIT && !waiter.over().isDone()) {
+        begin(waiter);
+        return;
+      }
+      waiter.turn().complete(false);
+    }
+  }
+
+  private synchronized @Nullable Waiter next() {
+    free += waiting.isEmpty() ? 1 : 0;
+    return waiting.poll();
+  }
+}

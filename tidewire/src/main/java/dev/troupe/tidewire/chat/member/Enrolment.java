@@ -1,0 +1,226 @@
+package dev.troupe.tidewire.chat.member;
+
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Reason;
+import dev.troupe.tidewire.chat.ChangedException;
+import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.OvertakenException;
+import dev.troupe.tidewire.chat.TooManyRoomsException;
+import dev.troupe.tidewire.chat.session.Change;
+import dev.troupe.tidewire.stays.Effect;
+import dev.troupe.tidewire.stays.Intent;
+import dev.troupe.tidewire.stays.Stay;
+import dev.troupe.tidewire.stays.Stays;
+import dev.troupe.tidewire.stays.Verdict;
+import dev.troupe.tidewire.stays.Version;
+import dev.troupe.topics.Position;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes one membership for the deployment.
+ *
+ * <p>Invariant: it takes a new {@linkplain Intent#base base} only while its sender surely waits, or
+ * if that undoes nothing that was done since the request arrived. A proxy may hide that the sender
+ * of an HTTP request has given it up, and even when it was sent. So such a request never undoes a
+ * removal unless it brings its own base.
+ */
+public final class Enrolment implements Behavior<Enrolment.Try> {
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
+
+  /** Until then a request wins, so that a user who keeps joining cannot fend off its removal. */
+  private static final long PROMPT = Duration.ofMillis(500).toNanos();
+
+  /** Its timer. */
+  record Try() {}
+
+  public enum Kind {
+    /** A join from which all that the room retains may be read. */
+    IMPORT,
+    JOIN,
+    /** A join whose member gets posts from now on, and may page back through all earlier ones. */
+    JOIN_WITH_HISTORY,
+    LEAVE
+  }
+
+  /** What shows that the request is still wanted. */
+  public sealed interface Sender {
+    /** It ends the result when it no longer waits. */
+    record Waiting() implements Sender {}
+
+    /** It may have gone unnoticed. Its request came no earlier than that. */
+    record Unseen(long arrivedAt) implements Sender {}
+
+    /** It has seen that change, and wants to undo no later one. */
+    record Conditional(Version base) implements Sender {}
+  }
+
+  private final Chat chat;
+  private final String user;
+  private final String room;
+  private final Kind kind;
+  private final Sender sender;
+
+  /** It ends as soon as this has, also by a timeout. */
+  private final CompletableFuture<Version> done;
+
+  private Version base = Version.NONE;
+
+  /** Whether the user may be in the room at the base. No other room is opened for its head. */
+  private boolean needsEnd;
+
+  /** Whether a try has had no answer. */
+  private boolean mayHaveEffect;
+
+  private long sentAt;
+
+  public Enrolment(
+      Chat chat,
+      String user,
+      String room,
+      Kind kind,
+      Sender sender,
+      CompletableFuture<Version> done) {
+    this.chat = chat;
+    this.user = user;
+    this.room = room;
+    this.kind = kind;
+    this.sender = sender;
+    this.done = done;
+    if (sender instanceof Sender.Conditional conditional) {
+      base = conditional.base();
+      needsEnd = true;
+    }
+  }
+
+  @Override
+  public void onStart(Context<Try> self) {
+    self.onComplete(done, _ -> self.stop(), _ -> self.stop());
+    if (kind == Kind.LEAVE && !(sender instanceof Sender.Conditional)) {
+      CompletableFuture<Stays> read = chat.memberships().read(user);
+      var _ = done.whenComplete((_, _) -> read.cancel(false));
+      self.onComplete(read, stays -> beginAt(self, stays), _ -> prepare(self));
+    } else {
+      prepare(self);
+    }
+  }
+
+  @Override
+  public void onMessage(Context<Try> self, Try again) {
+    prepare(self);
+  }
+
+  @Override
+  public void onStop(Context<Try> self, Reason reason) {
+    done.completeExceptionally(new IllegalStateException("The change was cut short: " + reason));
+  }
+
+  /** That spares a removal the try that would only be stale. */
+  private void beginAt(Context<Try> self, Stays stays) {
+    if (!(sender instanceof Sender.Unseen(long arrivedAt))
+        || chat.nanoTime() - arrivedAt <= PROMPT) {
+      base = stays.asBase();
+      needsEnd = stays.open().containsKey(room);
+    }
+    prepare(self);
+  }
+
+  /** An import that follows an earlier stay gets posts from now on, or some would come twice. */
+  private void prepare(Context<Try> self) {
+    if (kind == Kind.LEAVE && needsEnd) {
+      self.onComplete(chat.findEnd(room), end -> remove(self, end), _ -> remove(self, null));
+    } else if (kind == Kind.LEAVE) {
+      remove(self, null);
+    } else if (kind == Kind.IMPORT && base.equals(Version.NONE)) {
+      awaitTurn(self, new Effect.In(room, Stay.LONG_AGO));
+    } else {
+      self.onComplete(
+          chat.rooms().get(room).head(),
+          head ->
+              awaitTurn(self, new Effect.In(room, head, kind == Kind.JOIN ? head : Stay.LONG_AGO)),
+          _ -> tryAgain(self));
+    }
+  }
+
+  private void remove(Context<Try> self, @Nullable Position end) {
+    awaitTurn(self, new Effect.Out(room, end, true));
+  }
+
+  private void awaitTurn(Context<Try> self, Effect effect) {
+    var over = new CompletableFuture<Boolean>();
+    self.onComplete(
+        chat.changes().enter(over),
+        hasTurn -> {
+          if (done.isDone()) {
+            over.complete(true);
+          } else if (hasTurn) {
+            send(self, effect, over);
+          } else {
+            tryAgain(self);
+          }
+        });
+  }
+
+  private void send(Context<Try> self, Effect effect, CompletableFuture<Boolean> over) {
+    sentAt = chat.nanoTime();
+    self.onComplete(
+        chat.memberships()
+            .change(user, new Intent(effect, base, false), Change.ANSWER_WITHIN)
+            .whenComplete((_, _) -> over.complete(true)),
+        verdict -> onVerdict(self, verdict),
+        _ -> {
+          mayHaveEffect = true;
+          tryAgain(self);
+        });
+  }
+
+  private void onVerdict(Context<Try> self, Verdict verdict) {
+    switch (verdict) {
+      case Verdict.Done made -> done.complete(made.touched());
+      case Verdict.Stale stale -> onStale(self, stale);
+      case Verdict.Denied.TOO_MANY_ROOMS -> refuse(new TooManyRoomsException(user));
+      case Verdict.Denied _ -> tryAgain(self);
+    }
+  }
+
+  private void onStale(Context<Try> self, Verdict.Stale stale) {
+    switch (sender) {
+      case Sender.Conditional _ ->
+          refuse(
+              new ChangedException(
+                  "The membership has changed since that tag. If the request still holds, send it with the new one",
+                  stale.touched()));
+      case Sender.Unseen _ when stale.isRemoved() && kind != Kind.LEAVE ->
+          refuse(
+              new ChangedException(
+                  "The user was removed from this room. To undo that, send the ETag of this answer as If-Match",
+                  stale.touched()));
+      case Sender.Unseen(long arrivedAt)
+          when chat.nanoTime() - arrivedAt > Math.max(PROMPT, stale.unopposedFor()) -> {
+        // The answer's own way may account for that. Unless it cannot, the next try decides.
+        if (sentAt - arrivedAt > stale.unopposedFor()) {
+          refuse(new OvertakenException());
+        } else {
+          tryAgain(self);
+        }
+      }
+      default -> {
+        base = stale.touched();
+        needsEnd = true;
+        prepare(self);
+      }
+    }
+  }
+
+  /** A refusal says that the request has had no effect. */
+  private void refuse(RuntimeException why) {
+    done.completeExceptionally(mayHaveEffect ? new TimeoutException() : why);
+  }
+
+  private static void tryAgain(Context<Try> self) {
+    self.sendAfter(BETWEEN_TRIES, new Try());
+  }
+}

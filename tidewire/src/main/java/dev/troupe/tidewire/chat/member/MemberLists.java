@@ -1,0 +1,114 @@
+package dev.troupe.tidewire.chat.member;
+
+import dev.troupe.state.Agreed;
+import dev.troupe.state.SharedSet;
+import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.Notice;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Each room's members, in the shared set {@code members/ROOM}. That is an index of the users'
+ * records, which their clerks keep. Thread-safe.
+ */
+public final class MemberLists {
+  /** The homes of a room that many are joining may never agree. One of them then has to do. */
+  private static final Duration FOR_AGREEMENT = Duration.ofSeconds(1);
+
+  /** Thousands of requests may share one list, so a session makes its copy only to pass it on. */
+  public record Members(List<String> first, int total, boolean isComplete, boolean hasMore) {
+    Members(List<String> first, int total, boolean isComplete) {
+      this(first, total, isComplete, total > first.size());
+    }
+
+    public Notice.Members toNotice(long tag) {
+      return new Notice.Members(tag, first, total, isComplete, hasMore);
+    }
+  }
+
+  private final Chat chat;
+  private final CompletableFuture<Void> backfilled = new CompletableFuture<>();
+
+  /** For each room that is being read, the requests that have come since. They share the next. */
+  private final Map<String, List<CompletableFuture<Members>>> waiting = new HashMap<>();
+
+  public MemberLists(Chat chat) {
+    this.chat = chat;
+  }
+
+  public SharedSet<String> of(String room) {
+    return chat.memberships().membersOf(room);
+  }
+
+  /** See {@link Backfill}. No list is complete before. */
+  public CompletableFuture<Void> backfilled() {
+    return backfilled;
+  }
+
+  public CompletableFuture<Members> list(String room) {
+    var request = new CompletableFuture<Members>();
+    synchronized (waiting) {
+      if (waiting.putIfAbsent(room, new ArrayList<>())
+          instanceof List<CompletableFuture<Members>> others) {
+        others.add(request);
+        return request;
+      }
+    }
+    read(room, List.of(request));
+    return request;
+  }
+
+  /** Once the homes have agreed, any of them has each change that was done before. */
+  public CompletableFuture<Members> page(String room, @Nullable String after, int limit) {
+    if (after == null && limit >= Chat.MAX_LISTED) {
+      return list(room);
+    }
+    return list(room)
+        .thenCompose(
+            all ->
+                (after == null ? of(room).page(limit) : of(room).page(after, limit))
+                    .thenApply(
+                        it -> new Members(it.items(), all.total(), all.isComplete(), it.more())));
+  }
+
+  private void read(String room, List<CompletableFuture<Members>> requests) {
+    boolean isWhole = backfilled.isDone();
+    var _ =
+        of(room)
+            .agreedExcerpt(Chat.MAX_LISTED)
+            .orTimeout(FOR_AGREEMENT.toMillis(), TimeUnit.MILLISECONDS)
+            .exceptionallyCompose(
+                _ -> of(room).excerpt(Chat.MAX_LISTED).thenApply(all -> new Agreed<>(all, false)))
+            .thenApply(
+                all ->
+                    new Members(
+                        all.value().first(), all.value().size(), isWhole && all.byAllHomes()))
+            .whenComplete(
+                (members, failure) -> {
+                  requests.forEach(
+                      failure == null
+                          ? request -> request.complete(members)
+                          : request -> request.completeExceptionally(failure));
+                  readNext(room);
+                });
+  }
+
+  private void readNext(String room) {
+    List<CompletableFuture<Members>> requests;
+    synchronized (waiting) {
+      requests = Objects.requireNonNull(waiting.remove(room));
+      if (requests.isEmpty()) {
+        return;
+      }
+      waiting.put(room, new ArrayList<>());
+    }
+    read(room, requests);
+  }
+}

@@ -1,0 +1,146 @@
+package dev.troupe.tidewire.chat.presence;
+
+import dev.troupe.cluster.Factory;
+import dev.troupe.cluster.NodeEvent;
+import dev.troupe.node.Node;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.NodeId;
+import dev.troupe.process.Pid;
+import dev.troupe.process.TypeName;
+import dev.troupe.tidewire.chat.session.Session;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Has every node close a user's connections. The user's presence would say which nodes to ask, but
+ * it lacks sessions that are new or beyond a cut. Thread-safe.
+ */
+public final class Disconnections {
+  private static final Factory<String, WhoIsSilent> CLOSER =
+      new Factory<>("chat/disconnect", String.class, WhoIsSilent.class);
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  /**
+   * By then a node that is cut off has sent its clients away, whether or not it is still a member.
+   */
+  private static final long TO_EMPTY = Session.LONGEST_INTERRUPTION.plusSeconds(10).toNanos();
+
+  /** What a node that has closed the connections is asked. */
+  @TypeName("dev.troupe.tidewire.chat.Disconnections$WhoIsSilent")
+  public record WhoIsSilent(Pid<Silent> reply) {}
+
+  /** The nodes that may still have clients, though they have fallen silent. */
+  @TypeName("dev.troupe.tidewire.chat.Disconnections$Silent")
+  public record Silent(List<String> nodes) {}
+
+  /** It does its work as it starts. */
+  private final class Closer implements Behavior<WhoIsSilent> {
+    private final String user;
+
+    Closer(String user) {
+      this.user = user;
+    }
+
+    @Override
+    public void onStart(Context<WhoIsSilent> self) {
+      listeners.forEach(listener -> listener.accept(user));
+      self.idleTimeout(PATIENCE);
+    }
+
+    @Override
+    public void onMessage(Context<WhoIsSilent> self, WhoIsSilent question) {
+      question.reply().send(new Silent(silentNodes()));
+      self.stop();
+    }
+
+    @Override
+    public void onIdle(Context<WhoIsSilent> self) {
+      self.stop();
+    }
+  }
+
+  private final Node node;
+  private final List<Consumer<String>> listeners = new CopyOnWriteArrayList<>();
+
+  private final Map<NodeId, Long> silentSince = new ConcurrentHashMap<>();
+
+  public Disconnections(Node node) {
+    this.node = node;
+  }
+
+  public void serve() {
+    node.cluster().define(CLOSER, Closer::new);
+    Behavior<NodeEvent> watcher =
+        (_, event) -> {
+          forgetTheEmpty();
+          if (event instanceof NodeEvent.Down down && !down.hasEnded()) {
+            silentSince.put(event.node().id(), node.nanoTime());
+          } else {
+            silentSince.remove(event.node().id());
+          }
+        };
+    node.cluster().subscribe(node.spawn(watcher), event -> event);
+  }
+
+  public boolean hasANodeFallenSilent() {
+    forgetTheEmpty();
+    return !silentSince.isEmpty();
+  }
+
+  private void forgetTheEmpty() {
+    silentSince.values().removeIf(since -> node.nanoTime() - since > TO_EMPTY);
+  }
+
+  public void listen(Consumer<String> listener) {
+    listeners.add(listener);
+  }
+
+  private List<String> silentNodes() {
+    forgetTheEmpty();
+    return silentSince.keySet().stream().map(NodeId::name).toList();
+  }
+
+  /**
+   * Completes with the names of the nodes that have not confirmed it. Of one that was removed
+   * before this node started, only the others know.
+   */
+  public CompletableFuture<List<String>> disconnect(String user) {
+    var members = new HashSet<>(List.of(node.id().name()));
+    node.cluster().view().ifPresent(view -> members.addAll(view.members().keySet()));
+    var silent = new ConcurrentSkipListSet<>(members);
+    return CompletableFuture.allOf(
+            members.stream()
+                .map(
+                    name ->
+                        closeOn(name, user)
+                            .thenAccept(
+                                others -> {
+                                  others.nodes().stream()
+                                      .filter(it -> !members.contains(it))
+                                      .forEach(silent::add);
+                                  silent.remove(name);
+                                }))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle(
+            (_, _) -> {
+              silent.addAll(silentNodes());
+              return List.copyOf(silent);
+            });
+  }
+
+  private CompletableFuture<Silent> closeOn(String name, String user) {
+    return node.cluster()
+        .launch(name, CLOSER, user, PATIENCE)
+        .thenCompose(closer -> closer.ask(WhoIsSilent::new, PATIENCE))
+        .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,131 @@
+package dev.troupe.tidewire.chat.room;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.Hooks;
+import dev.troupe.tidewire.chat.Notice;
+import dev.troupe.tidewire.chat.Notice.Answer;
+import dev.troupe.tidewire.chat.Notice.Refusal;
+import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.chat.Rejections;
+import dev.troupe.tidewire.chat.Request;
+import dev.troupe.topics.Event.Published;
+import dev.troupe.topics.Key;
+import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Reviser;
+import dev.troupe.topics.Revision.Withdrawal;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Edits and deletions. The post is read and the hooks are asked on the node that has the request,
+ * so a slow hook holds up no room. Thread-safe.
+ */
+public record Corrections(Chat chat, Moderator moderator) {
+  /** It gives the answer, after it has sent the request to its room if that is allowed. */
+  public interface Step extends Supplier<CompletableFuture<Answer>> {}
+
+  /**
+   * Finds out what is to be done, and does nothing yet. It never fails.
+   *
+   * @param user null for the deployment, which is asked only about the new text
+   * @param readableAbove the user may read only posts with higher numbers
+   */
+  public CompletableFuture<Step> prepare(
+      @Nullable String user, Request.OfAPost request, long readableAbove) {
+    long number = request.number();
+    if (!chat.keepsPosts()) {
+      return refusal(request, Refusal.NOT_DURABLE);
+    } else if (number <= readableAbove) {
+      return refusal(request, Refusal.NO_SUCH_POST);
+    }
+    return chat.rooms()
+        .get(request.room())
+        .scan(number - 1, 1)
+        .thenApply(
+            page ->
+                page.messages().stream().findFirst().filter(it -> it.position().offset() == number))
+        .thenCompose(found -> prepare(user, request, found))
+        .exceptionallyCompose(_ -> refusal(request, Refusal.UNAVAILABLE));
+  }
+
+  private CompletableFuture<Step> prepare(
+      @Nullable String user, Request.OfAPost request, Optional<Published<Post>> found) {
+    if (!(found.orElse(null) instanceof Published<Post> post) || post.isNotice()) {
+      boolean isDeleted = found.filter(it -> Withdrawal.NONE.equals(it.revision())).isPresent();
+      return isDeleted && request instanceof Request.Delete
+          ? answer(new Notice.Done(request.tag()))
+          : refusal(request, Refusal.NO_SUCH_POST);
+    }
+    return mayChange(user, request, post)
+        .thenCompose(
+            isAllowed ->
+                switch (request) {
+                  case Request.Edit edit when isAllowed ->
+                      check(user, edit, post.message().author());
+                  case Request.Delete delete when isAllowed -> completedFuture(() -> send(delete));
+                  default -> refusal(request, Refusal.FORBIDDEN);
+                });
+  }
+
+  private CompletableFuture<Boolean> mayChange(
+      @Nullable String user, Request.OfAPost request, Published<Post> post) {
+    if (user == null) {
+      return completedFuture(true);
+    }
+    Hooks hooks = chat.hooks();
+    return Verdicts.inTime(
+        () ->
+            request instanceof Request.Edit
+                ? hooks.mayEdit(user, post)
+                : hooks.mayDelete(user, post));
+  }
+
+  private CompletableFuture<Step> check(@Nullable String user, Request.Edit edit, String author) {
+    var post = new Post(author, edit.text(), edit.data(), 0);
+    // No name has a control character, so an edit is never taken for the retry of a post or of
+    // another post's edit.
+    String whose = (user == null ? "" : user) + "\n" + edit.number();
+    Key key = edit.key() == null ? null : new Key(whose, edit.key());
+    Step send =
+        () ->
+            chat.rooms()
+                .get(edit.room())
+                .submit(key, edit.after(), ticket -> new Room.Edit(edit.number(), post, ticket))
+                .thenApply(receipt -> Room.answer(edit.tag(), receipt));
+    if (!moderator.isOn()) {
+      return completedFuture(send);
+    }
+    return moderator
+        .check(edit.room(), post, key)
+        .thenCompose(
+            ruling ->
+                ruling.isAllowed()
+                    ? completedFuture(send)
+                    : answer(Room.answer(edit.tag(), new Receipt.Rejected(Rejections.of(ruling)))));
+  }
+
+  private CompletableFuture<Answer> send(Request.Delete delete) {
+    return chat.rooms()
+        .get(delete.room())
+        .submit(null, ticket -> new Room.Delete(List.of(delete.number()), ticket))
+        .thenApply(
+            receipt ->
+                receipt instanceof Receipt.Accepted || receipt.equals(Reviser.GONE)
+                    ? new Notice.Done(delete.tag())
+                    : Room.answer(delete.tag(), receipt));
+  }
+
+  private static CompletableFuture<Step> refusal(Request.OfAPost request, Refusal why) {
+    return answer(new Refused(request.tag(), why));
+  }
+
+  private static CompletableFuture<Step> answer(Answer answer) {
+    return completedFuture(() -> completedFuture(answer));
+  }
+}

@@ -1,0 +1,236 @@
+package dev.troupe.tidewire.chat.session;
+
+import dev.troupe.process.Context;
+import dev.troupe.process.Reason;
+import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.Client;
+import dev.troupe.tidewire.chat.Notice;
+import dev.troupe.tidewire.chat.Notice.Answer;
+import dev.troupe.tidewire.chat.Notice.Done;
+import dev.troupe.tidewire.chat.Notice.Refusal;
+import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.chat.Request;
+import dev.troupe.tidewire.chat.SessionMessage;
+import dev.troupe.tidewire.chat.room.Verdicts;
+import dev.troupe.tidewire.conversation.Conversations;
+import dev.troupe.tidewire.stays.Stay;
+import dev.troupe.tidewire.stays.Stays;
+import dev.troupe.topics.Reader;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * One session's read marks and lists of conversations. It runs inside the session, which makes one
+ * only for a client that asks for these.
+ */
+final class Reading {
+  private static final int MOST_OPEN_MARKS = 512;
+
+  /** Each may read a hundred records, or thousands of heads. */
+  private static final int MOST_OPEN_LISTS = 2;
+
+  private static final Duration AFTER_TOO_MANY_LISTS = Duration.ofMillis(200);
+
+  private final Context<SessionMessage> self;
+  private final Chat chat;
+  private final Client client;
+  private final Reader<Post> reader;
+  private final Supplier<Stays> copy;
+  private final Predicate<String> trusts;
+
+  /** Marks name members, so they are for those who may list the room. It is asked once a room. */
+  private final Map<String, CompletableFuture<Boolean>> mayList = HashMap.newHashMap(1);
+
+  /** A client that has not asked for {@link Notice.Read} may not know it. */
+  private boolean isWatching;
+
+  private int openMarks;
+  private int openLists;
+
+  /**
+   * {@code trusts} says whether the session's {@code copy} of the user's record holds for a room.
+   */
+  Reading(
+      Context<SessionMessage> self,
+      Chat chat,
+      Client client,
+      Reader<Post> reader,
+      Supplier<Stays> copy,
+      Predicate<String> trusts) {
+    this.self = self;
+    this.chat = chat;
+    this.client = client;
+    this.reader = reader;
+    this.copy = copy;
+    this.trusts = trusts;
+  }
+
+  void watch(long tag) throws Exception {
+    isWatching = true;
+    client.onNotice(new Done(tag));
+  }
+
+  /** Another member's mark, in a room to which the session listens. */
+  void onReceipt(Notice.Read receipt) {
+    if (!isWatching) {
+      return;
+    }
+    if (mayList.size() > Chat.MAX_LISTENED) {
+      mayList.clear();
+    }
+    String room = receipt.room();
+    self.onComplete(
+        mayList.computeIfAbsent(room, this::askWhetherItMayList),
+        isAllowed -> {
+          if (isAllowed && isMember(room)) {
+            client.onNotice(receipt);
+          }
+        },
+        _ -> mayList.remove(room));
+  }
+
+  void onTold(Receipts.Told told) throws Exception {
+    for (var mark : told.marks().entrySet()) {
+      if (isWatching && reader.contains(mark.getKey())) {
+        client.onNotice(new Notice.Read(mark.getKey(), client.user(), mark.getValue()));
+      }
+    }
+  }
+
+  /**
+   * The user must be a member. A mark never goes back, so one beyond the head must not be taken.
+   */
+  void mark(Request.Read request) throws Exception {
+    long tag = request.tag();
+    long offset = request.position().offset();
+    if (openMarks >= MOST_OPEN_MARKS) {
+      client.onNotice(new Refused(tag, Refusal.OVERLOADED, Duration.ofSeconds(1).toMillis()));
+      return;
+    }
+    openMarks++;
+    if (reader.isLive(request.room())
+        && reader.reached(request.room()).filter(it -> it.offset() >= offset).isPresent()) {
+      write(request);
+      return;
+    }
+    self.onComplete(
+        chat.rooms().get(request.room()).head(),
+        head -> {
+          if (head.offset() >= offset) {
+            write(request);
+          } else {
+            endMark(new Refused(tag, Refusal.INVALID_POSITION));
+          }
+        },
+        _ -> endMark(new Refused(tag, Refusal.UNAVAILABLE)));
+  }
+
+  private void write(Request.Read request) {
+    self.onComplete(
+        chat.readMarks().mark(client.user(), request.room(), request.position(), self.pid()),
+        _ -> endMark(new Done(request.tag())),
+        _ -> endMark(new Notice.Unconfirmed(request.tag(), Reason.TIMEOUT)));
+  }
+
+  private void endMark(Answer answer) throws Exception {
+    openMarks--;
+    client.onNotice(answer);
+  }
+
+  /** The user must be a member. */
+  void listReads(long tag, String room) throws Exception {
+    if (admitsAList(tag)) {
+      answer(
+          tag,
+          askWhetherItMayList(room)
+              .thenCompose(
+                  isAllowed ->
+                      isAllowed
+                          ? readsOf(tag, room)
+                          : CompletableFuture.completedFuture(new Refused(tag, Refusal.FORBIDDEN))),
+          found -> isMember(room) ? found : new Refused(tag, Refusal.UNAVAILABLE));
+    }
+  }
+
+  private CompletableFuture<Answer> readsOf(long tag, String room) {
+    return chat.receipts()
+        .of(room)
+        .thenApply(
+            found ->
+                found
+                    .<Answer>map(marks -> new Notice.Reads(tag, room, marks))
+                    .orElseGet(() -> new Refused(tag, Refusal.TOO_MANY_MEMBERS)));
+  }
+
+  private CompletableFuture<Boolean> askWhetherItMayList(String room) {
+    return Verdicts.inTime(() -> chat.hooks().mayList(client.user(), room, true));
+  }
+
+  private boolean isMember(String room) {
+    return reader.contains(room) && trusts.test(room);
+  }
+
+  void listConversations(Request.ListConversations request) throws Exception {
+    long tag = request.tag();
+    if (!chat.keepsPosts()) {
+      client.onNotice(new Refused(tag, Refusal.NOT_DURABLE));
+    } else if (admitsAList(tag)) {
+      Map<String, Stay> stays = copy.get().open();
+      answer(
+          tag,
+          chat.conversations().page(client.user(), stays, request.after(), request.limit()),
+          page ->
+              isStillOwed(page, stays)
+                  ? new Notice.Conversations(tag, page.conversations(), page.next())
+                  : new Refused(tag, Refusal.UNAVAILABLE));
+    }
+  }
+
+  /** A page must show no post that was made after a removal was answered. */
+  private boolean isStillOwed(Conversations.Page<Post> page, Map<String, Stay> stays) {
+    Map<String, Stay> now = copy.get().open();
+    return page.conversations().stream()
+        .allMatch(
+            it ->
+                trusts.test(it.room()) && Objects.equals(now.get(it.room()), stays.get(it.room())));
+  }
+
+  private boolean admitsAList(long tag) throws Exception {
+    boolean admits = openLists < MOST_OPEN_LISTS && !chat.isOverloaded();
+    if (!admits) {
+      client.onNotice(tooManyLists(tag));
+    }
+    return admits;
+  }
+
+  private <T> void answer(long tag, CompletableFuture<T> read, Function<T, Answer> toAnswer) {
+    openLists++;
+    self.onComplete(
+        read,
+        found -> {
+          openLists--;
+          client.onNotice(toAnswer.apply(found));
+        },
+        failure -> {
+          openLists--;
+          Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+          client.onNotice(
+              cause instanceof RejectedExecutionException
+                  ? tooManyLists(tag)
+                  : new Refused(tag, Refusal.UNAVAILABLE));
+        });
+  }
+
+  private static Refused tooManyLists(long tag) {
+    return new Refused(tag, Refusal.OVERLOADED, AFTER_TOO_MANY_LISTS.toMillis());
+  }
+}

@@ -1,0 +1,115 @@
+package dev.troupe.tidewire.chat.session;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.troupe.process.Pid;
+import dev.troupe.process.TypeName;
+import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.SessionMessage;
+import dev.troupe.tidewire.conversation.ReadMarks;
+import dev.troupe.tidewire.membership.Fanout;
+import dev.troupe.topics.Position;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shows read marks to others: to the user's other sessions, which its presence names, and in a
+ * small room to the members who listen. Neither needs a subscription of its own. Thread-safe.
+ */
+public final class Receipts implements ReadMarks.Listener {
+  /** For so long a room's size is taken as it was read. */
+  private static final long SIZES_LAST = Duration.ofSeconds(30).toNanos();
+
+  /** A user's own marks, for one of its sessions. */
+  @TypeName("dev.troupe.tidewire.chat.Receipts$Told")
+  public record Told(Map<String, Position> marks) implements SessionMessage.Internal {}
+
+  private record Sizes(long readFrom, Map<String, CompletableFuture<Boolean>> isSmall) {}
+
+  private final Chat chat;
+  private volatile @Nullable Sizes sizes;
+
+  public Receipts(Chat chat) {
+    this.chat = chat;
+  }
+
+  @Override
+  public void onMarked(String user, Map<String, Position> marks, @Nullable Pid<?> origin) {
+    var _ =
+        chat.presenceOf(user)
+            .read()
+            .thenAccept(
+                sessions ->
+                    sessions.keySet().stream()
+                        .filter(session -> !session.equals(origin))
+                        .forEach(session -> asSession(session).send(new Told(marks))));
+    marks.forEach(
+        (room, position) -> {
+          var _ =
+              isSmall(room)
+                  .thenAccept(
+                      isSmall -> {
+                        if (isSmall) {
+                          var _ =
+                              chat.signals()
+                                  .get(room)
+                                  .publish(Signals.Signal.ofReading(user, position));
+                        }
+                      });
+        });
+  }
+
+  /** The marks of those members who have one, by user. It is empty if the room is not small. */
+  public CompletableFuture<Optional<Map<String, Position>>> of(String room) {
+    return chat.memberLists()
+        .list(room)
+        .thenCompose(
+            members ->
+                members.total() > Chat.MAX_SHARING_READS
+                    ? completedFuture(Optional.empty())
+                    : marksOf(members.first(), room).thenApply(Optional::of));
+  }
+
+  private CompletableFuture<Map<String, Position>> marksOf(List<String> users, String room) {
+    return Fanout.readEach(
+            users,
+            user -> chat.readMarks().of(user).thenApply(all -> Optional.ofNullable(all.get(room))))
+        .thenApply(
+            marks -> {
+              var found = new HashMap<String, Position>();
+              marks.forEach((user, mark) -> mark.ifPresent(it -> found.put(user, it)));
+              return Map.copyOf(found);
+            });
+  }
+
+  private CompletableFuture<Boolean> isSmall(String room) {
+    long now = chat.nanoTime();
+    Sizes known = sizes;
+    if (known == null || now - known.readFrom() > SIZES_LAST) {
+      sizes = known = new Sizes(now, new ConcurrentHashMap<>());
+    }
+    return known
+        .isSmall()
+        .compute(
+            room,
+            (_, last) -> last != null && !last.isCompletedExceptionally() ? last : readSize(room));
+  }
+
+  private CompletableFuture<Boolean> readSize(String room) {
+    return chat.memberLists()
+        .of(room)
+        .excerpt(1)
+        .thenApply(it -> it.size() <= Chat.MAX_SHARING_READS);
+  }
+
+  @SuppressWarnings("unchecked") // Only sessions are made present.
+  public static Pid<SessionMessage> asSession(Pid<?> present) {
+    return (Pid<SessionMessage>) present;
+  }
+}

@@ -1,0 +1,168 @@
+package dev.troupe.tidewire.chat.session;
+
+import dev.troupe.process.Context;
+import dev.troupe.process.Reason;
+import dev.troupe.process.TypeName;
+import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.Client;
+import dev.troupe.tidewire.chat.Hooks;
+import dev.troupe.tidewire.chat.Notice;
+import dev.troupe.tidewire.chat.Notice.Answer;
+import dev.troupe.tidewire.chat.Notice.Done;
+import dev.troupe.tidewire.chat.Notice.Refusal;
+import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.tidewire.chat.Request;
+import dev.troupe.tidewire.chat.SessionMessage;
+import dev.troupe.tidewire.chat.room.Room;
+import dev.troupe.tidewire.chat.room.Verdicts;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Feed;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Update;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one session's signals, and passes on those of the rooms to which it listens. It runs inside
+ * the session.
+ *
+ * <p>A room's signals have a topic of their own, so they take none of its numbers and cost nothing
+ * where nobody listens. The session takes a feed of that with no reader behind it, so what it has
+ * missed is never fetched.
+ */
+public final class Signals {
+  /** What the topic carries: a member's data, or else how far it has {@code read}. */
+  @TypeName("dev.troupe.tidewire.chat.Signals$Signal")
+  public record Signal(String author, String data, @Nullable Position read) {
+    public Signal(String author, String data) {
+      this(author, data, null);
+    }
+
+    static Signal ofReading(String user, Position read) {
+      return new Signal(user, "", read);
+    }
+  }
+
+  public record Heard(Update<Signal> update) implements SessionMessage.Internal {}
+
+  /** One object, so that a node's listeners share each message. */
+  private static final Function<Update<Signal>, Heard> HEARD = Heard::new;
+
+  /** Signals that wait for their checks. */
+  private static final int MOST_CHECKING = 16;
+
+  private static final class Listening {
+    final Feed feed;
+    @Nullable Position last;
+
+    Listening(Feed feed) {
+      this.feed = feed;
+    }
+
+    /** A feed may repeat itself. */
+    boolean advanceTo(Position next) {
+      if (last != null && last.epoch() == next.epoch() && next.offset() <= last.offset()) {
+        return false;
+      }
+      last = next;
+      return true;
+    }
+  }
+
+  private final Context<SessionMessage> self;
+  private final Chat chat;
+  private final Client client;
+  private final Predicate<String> isOpen;
+  private final Map<String, Listening> rooms = HashMap.newHashMap(1);
+  private int checking;
+
+  /** {@code isOpen} says whether a room is live, and the user surely still in it. */
+  Signals(Context<SessionMessage> self, Chat chat, Client client, Predicate<String> isOpen) {
+    this.self = self;
+    this.chat = chat;
+    this.client = client;
+    this.isOpen = isOpen;
+  }
+
+  /** The user must be a member. */
+  void send(Request.Signal request) throws Exception {
+    if (checking >= MOST_CHECKING) {
+      client.onNotice(new Refused(request.tag(), Refusal.OVERLOADED));
+      return;
+    }
+    CompletableFuture<Boolean> verdict = Verdicts.inTime(() -> check(request));
+    if (verdict.isDone()) {
+      onChecked(request, verdict);
+      return;
+    }
+    checking++;
+    self.onComplete(
+        verdict.handle((_, _) -> true),
+        _ -> {
+          checking--;
+          onChecked(request, verdict);
+        });
+  }
+
+  private CompletableFuture<Boolean> check(Request.Signal request) {
+    Hooks hooks = chat.hooks();
+    return hooks.maySignal(client.user(), request.room(), request.data())
+        ? hooks.checkSignal(client.user(), request.room(), request.data())
+        : CompletableFuture.completedFuture(false);
+  }
+
+  private void onChecked(Request.Signal request, CompletableFuture<Boolean> verdict)
+      throws Exception {
+    long tag = request.tag();
+    if (!isOpen.test(request.room()) || verdict.isCompletedExceptionally()) {
+      client.onNotice(new Refused(tag, Refusal.UNAVAILABLE));
+    } else if (!verdict.resultNow()) {
+      client.onNotice(new Refused(tag, Refusal.FORBIDDEN));
+    } else {
+      self.onComplete(
+          chat.backend().signal(request.room(), client.user(), request.data()),
+          receipt -> {
+            Answer answer = Room.answer(tag, receipt);
+            client.onNotice(answer instanceof Notice.Accepted ? new Done(tag) : answer);
+          });
+    }
+  }
+
+  /** The user must be a member. The head comes by way of this node's attachment to the topic. */
+  void listen(long tag, String room) throws Exception {
+    if (!rooms.containsKey(room) && rooms.size() >= Chat.MAX_LISTENED) {
+      client.onNotice(new Refused(tag, Refusal.TOO_MANY_ROOMS));
+      return;
+    }
+    var topic = chat.signals().get(room);
+    rooms.computeIfAbsent(room, _ -> new Listening(topic.feed(self.pid(), HEARD)));
+    self.onComplete(
+        topic.head(),
+        _ -> client.onNotice(new Done(tag)),
+        _ -> client.onNotice(new Notice.Unconfirmed(tag, Reason.TIMEOUT)));
+  }
+
+  void unlisten(String room) {
+    if (rooms.remove(room) instanceof Listening listening) {
+      listening.feed.cancel();
+    }
+  }
+
+  void onHeard(Heard heard, @Nullable Reading reading) throws Exception {
+    if (heard.update()
+            instanceof Event.Published<Signal>(var room, var position, _, var signal, _, _)
+        && isOpen.test(room)
+        && rooms.get(room) instanceof Listening listening
+        && listening.advanceTo(position)) {
+      if (!(signal.read() instanceof Position read)) {
+        client.onNotice(new Notice.Signalled(room, signal.author(), signal.data()));
+      } else if (reading != null && !signal.author().equals(client.user())) {
+        reading.onReceipt(new Notice.Read(room, signal.author(), read));
+      }
+    }
+  }
+}

@@ -1,0 +1,204 @@
+package dev.troupe.tidewire.chat.session;
+
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.Client;
+import dev.troupe.tidewire.chat.Cursor;
+import dev.troupe.tidewire.chat.Notice;
+import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.chat.SessionMessage;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Position;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client that shows to the {@link dev.troupe.tidewire.chat.forwarder.Blockages} whether its
+ * session is waiting for it, and to the session whether it has been. It is its own count of
+ * {@linkplain #edges edges}, which spares each delivery an object.
+ */
+final class WatchedClient extends AtomicInteger implements Client {
+  /** A call that is this long has held up the client's requests. */
+  private static final long HELD_UP = Duration.ofMillis(1).toNanos();
+
+  /**
+   * Such calls run up a debt, of which a quarter of the time that passes is forgiven. A client is
+   * slow from this debt on, until it has none. A thread that loses its core stays below it.
+   */
+  private static final long DEBT_OF_THE_SLOW = Duration.ofMillis(100).toNanos();
+
+  /** It takes 5 s to be forgiven, in which a client can send its refused posts again. */
+  private static final long LARGEST_DEBT = Duration.ofMillis(1250).toNanos();
+
+  /** What is known of a client's long calls. */
+  private static final class Delays {
+    /** When the session last had to wait for the client's capacity. */
+    long heldUpUntil;
+
+    long debtForgivenAt;
+    long slowUntil;
+    boolean wasEverSlow;
+
+    Delays(long now) {
+      heldUpUntil = now - Long.MAX_VALUE / 2;
+      debtForgivenAt = heldUpUntil;
+      slowUntil = heldUpUntil;
+    }
+  }
+
+  private final Client client;
+  private final Chat chat;
+
+  /** Most clients never have one. */
+  private @Nullable Delays delays;
+
+  WatchedClient(Client client, Chat chat) {
+    this.client = client;
+    this.chat = chat;
+  }
+
+  /** The objects that a delivery reads. */
+  List<?> readAhead() {
+    return List.of(this, client, client.eventTarget());
+  }
+
+  /** How often a call has begun or ended, so it is odd during one. */
+  AtomicInteger edges() {
+    return this;
+  }
+
+  /** The time from which a wait counts. What has waited for the client is no sign of load. */
+  long notHeldUpSince(long began) {
+    return delays != null && began - delays.heldUpUntil < 0 ? delays.heldUpUntil : began;
+  }
+
+  /** Whether its posts may have piled up, here or in the client. */
+  boolean wasSlowLately(long now) {
+    return countsAsSlowFor(now) > 0;
+  }
+
+  /** If not, none of its posts has been paced. */
+  boolean wasEverSlow() {
+    return delays != null && delays.wasEverSlow;
+  }
+
+  /** In nanoseconds. */
+  long countsAsSlowFor(long now) {
+    return delays == null ? 0 : delays.slowUntil - now;
+  }
+
+  @Override
+  public void onEvent(Event<Post> event) throws Exception {
+    if (client.mayBlockOnEvents()) {
+      long began = beginCall();
+      client.onEvent(event);
+      endCall(began);
+    } else {
+      client.onEvent(event);
+    }
+  }
+
+  @Override
+  public void onNotice(Notice notice) throws Exception {
+    long began = beginCall();
+    client.onNotice(notice);
+    endCall(began);
+  }
+
+  @Override
+  public void awaitCapacity() {
+    long began = beginCall();
+    client.awaitCapacity();
+    long now = endCall(began);
+    if (delays != null && now - began >= HELD_UP) {
+      delays.heldUpUntil = now;
+    }
+  }
+
+  @Override
+  public String user() {
+    return client.user();
+  }
+
+  @Override
+  public Optional<Map<String, Position>> positions() {
+    return client.positions();
+  }
+
+  @Override
+  public Optional<Map<String, Position>> left() {
+    return client.left();
+  }
+
+  @Override
+  public Optional<Cursor> cursor() {
+    return client.cursor();
+  }
+
+  @Override
+  public void onStart(Pid<SessionMessage> session) {
+    client.onStart(session);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isConnected() {
+    return client.isConnected();
+  }
+
+  @Override
+  public void challenge() {
+    client.challenge();
+  }
+
+  @Override
+  public void onDismissed() {
+    client.onDismissed();
+  }
+
+  @Override
+  public void onStranded() {
+    client.onStranded();
+  }
+
+  @Override
+  public void onClose() {
+    client.onClose();
+  }
+
+  @Override
+  public void onFailure(Reason reason, boolean restarting) {
+    client.onFailure(reason, restarting);
+  }
+
+  private long beginCall() {
+    countEdge();
+    return chat.nanoTime();
+  }
+
+  /** Returns the time. */
+  private long endCall(long began) {
+    countEdge();
+    long now = chat.nanoTime();
+    if (now - began >= HELD_UP) {
+      delays = delays != null ? delays : new Delays(now);
+      long debt = Math.max(0, delays.debtForgivenAt - now) / 4 + (now - began);
+      delays.debtForgivenAt = now + 4 * Math.min(debt, LARGEST_DEBT);
+      if (debt >= DEBT_OF_THE_SLOW) {
+        delays.slowUntil = delays.debtForgivenAt;
+        delays.wasEverSlow = true;
+      }
+    }
+    return now;
+  }
+
+  /** Only the session writes it. */
+  private void countEdge() {
+    setRelease(getPlain() + 1);
+  }
+}

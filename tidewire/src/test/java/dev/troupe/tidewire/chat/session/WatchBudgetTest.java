@@ -1,0 +1,84 @@
+package dev.troupe.tidewire.chat.session;
+
+import static dev.troupe.tidewire.chat.Person.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.node.Node;
+import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.Notice;
+import dev.troupe.tidewire.chat.Notice.Online;
+import dev.troupe.tidewire.chat.Notice.WatchRefused;
+import dev.troupe.tidewire.chat.Person;
+import dev.troupe.tidewire.chat.Request;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** W38. Watches leave a node's users their subscriptions, and one that is not served says so. */
+class WatchBudgetTest {
+  private final Node node =
+      Node.builder()
+          .unsafeSingleCopy()
+          .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
+          .start()
+          .awaitReady(PATIENCE);
+  private final Chat chat = new Chat(node, new RestartLimit(3, Duration.ofSeconds(1)));
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void aWatchBeyondTheBudgetIsRefusedButOneThatIsHeldCanBeRenewed() {
+    othersWatch(WatchBudget.IN_ALL - 1);
+    var ada = new Person(chat, "ada");
+
+    assertThat(watch(ada, "bob")).isEqualTo(new Online("bob", 0));
+    assertThat(watch(ada, "eve")).isEqualTo(new WatchRefused("eve"));
+    assertThat(watch(ada, "bob")).isEqualTo(new Online("bob", 0));
+    assertThat(ada.failure).isNotDone();
+  }
+
+  @Test
+  void aGreedySessionLeavesOthersTheirFirstWatches() {
+    othersWatch(WatchBudget.FOR_ANY);
+    var greedy = new Person(chat, "greedy");
+    for (int i = 0; i < WatchBudget.FIRST_WATCHES; i++) {
+      assertThat(watch(greedy, "user " + i)).isInstanceOf(Online.class);
+    }
+
+    assertThat(watch(greedy, "bob")).isEqualTo(new WatchRefused("bob"));
+    assertThat(watch(new Person(chat, "ada"), "bob")).isEqualTo(new Online("bob", 0));
+  }
+
+  @Test
+  void anUnwatchAndAKillGiveTheRoomBack() {
+    othersWatch(WatchBudget.IN_ALL - 1);
+    var ada = new Person(chat, "ada");
+    assertThat(watch(ada, "bob")).isInstanceOf(Online.class);
+    ada.send(new Request.Unwatch("bob"));
+    await().until(() -> watch(ada, "eve") instanceof Online);
+    var kim = new Person(chat, "kim");
+    assertThat(watch(kim, "bob")).isInstanceOf(WatchRefused.class);
+
+    node.kill(ada.session());
+
+    await().until(() -> watch(kim, "bob") instanceof Online);
+  }
+
+  private void othersWatch(int count) {
+    var never = new CompletableFuture<Void>();
+    for (int i = 0; i < count; i++) {
+      chat.watchBudget().countUntil(never);
+    }
+  }
+
+  private static Notice watch(Person person, String user) {
+    person.send(new Request.Watch(user));
+    return person.next(Notice.class);
+  }
+}
