@@ -103,7 +103,7 @@ public final class Erasures {
           Set<String> rooms = read(() -> chat.roomsOf(user)).keySet();
           forEach(rooms, room -> removeMember(askers, user, room));
           destroy(askers, () -> chat.backend().disconnect(user));
-          destroy(askers, () -> chat.readMarks().forget(user));
+          destroy(askers, () -> chat.parts().readMarks().forget(user));
           forEach(rooms, room -> dropUnchecked(askers, room, user));
           forEach(rooms, room -> deleteAll(askers, room, user)); // Most of them, and soon.
           forEach(joinNextSearch(user).get(), room -> deleteAll(askers, room, user));
@@ -142,7 +142,7 @@ public final class Erasures {
     forEach(
         shards,
         shard -> {
-          for (String room : read(() -> chat.rooms().ids(shard))) {
+          for (String room : read(() -> chat.parts().rooms().ids(shard))) {
             scan(
                 room,
                 post -> {
@@ -155,7 +155,7 @@ public final class Erasures {
   }
 
   private CompletableFuture<Integer> shards() {
-    int shards = chat.rooms().shards();
+    int shards = chat.parts().rooms().shards();
     return shards > 0
         ? CompletableFuture.completedFuture(shards)
         : CompletableFuture.failedFuture(new TimeoutException("The logs are not in use yet"));
@@ -165,7 +165,7 @@ public final class Erasures {
     long after = 0;
     for (boolean more = true; more; ) {
       long from = after;
-      ScanPage<Post> page = read(() -> chat.rooms().get(room).scan(from, PAGE_BYTES));
+      ScanPage<Post> page = read(() -> chat.parts().rooms().get(room).scan(from, PAGE_BYTES));
       for (Event.Published<Post> post : page.messages()) {
         after = post.position().offset();
         task.run(post);
@@ -202,7 +202,8 @@ public final class Erasures {
   private boolean removeMembers(Askers askers, String room) throws Exception {
     for (List<String> members = List.of(); ; ) {
       List<String> before = members;
-      members = read(() -> chat.memberLists().list(room).thenCompose(it -> news(it, before)));
+      members =
+          read(() -> chat.parts().memberLists().list(room).thenCompose(it -> news(it, before)));
       if (members.isEmpty()) {
         return !before.isEmpty();
       }
@@ -225,7 +226,7 @@ public final class Erasures {
   /** With a key, so that a try which comes late erases nothing that was posted after the answer. */
   private void submit(Askers askers, String room, Function<Ticket, Room.Command> command)
       throws Exception {
-    var topic = chat.rooms().get(room);
+    var topic = chat.parts().rooms().get(room);
     var key = new Key("", UUID.randomUUID().toString());
     Receipt receipt;
     do {

@@ -7,8 +7,10 @@
  * dev.troupe.topics} sees to that. A room is an entity with a topic, a forwarder passes feeds on,
  * and a session is a reader, which holds the positions and fetches what it has missed.
  *
- * <p>Start at {@link dev.troupe.tidewire.chat.Chat}; then read {@code Room}, {@code Forwarder} and
- * {@code Session}. {@link dev.troupe.tidewire.membership} writes joins and leaves, and {@code
- * Trust} keeps a session from going by one that has ended.
+ * <p>This package has the public types, and {@link dev.troupe.tidewire.chat.Chat}, which assembles
+ * the parts in the packages below it. No part calls {@code Chat}, and they form no cycle. Read
+ * {@code room}, {@code forwarder} and {@code session}. {@link dev.troupe.tidewire.membership}
+ * writes joins and leaves, and {@code session.Trust} keeps a session from going by one that has
+ * ended.
  */
 package dev.troupe.tidewire.chat;

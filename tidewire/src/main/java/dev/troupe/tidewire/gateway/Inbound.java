@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Cursor;
+import dev.troupe.tidewire.chat.Naming;
 import dev.troupe.tidewire.chat.Request;
 import dev.troupe.tidewire.conversation.Conversations;
 import dev.troupe.tidewire.conversation.Place;
@@ -393,7 +394,7 @@ final class Inbound {
 
   /** For what would bring a user or a room into being. */
   static String checkNewName(String field, String name) throws Invalid {
-    if (!Chat.fitsAPath(name)) {
+    if (!Naming.fitsAPath(name)) {
       throw new Invalid("'" + field + "' must not be . or .., which no URL can have in its path");
     }
     return checkName(field, name);

@@ -14,6 +14,7 @@ import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.BadJWTException;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.Naming;
 import java.net.URI;
 import java.nio.file.Path;
 import java.text.ParseException;
@@ -260,6 +261,6 @@ public final class Tokens {
   }
 
   private static boolean isName(String user) {
-    return Chat.isName(user) && Chat.fitsAPath(user) && Inbound.isUnicode(user);
+    return Chat.isName(user) && Naming.fitsAPath(user) && Inbound.isUnicode(user);
   }
 }

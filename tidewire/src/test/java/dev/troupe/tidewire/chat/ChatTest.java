@@ -16,6 +16,7 @@ import dev.troupe.tidewire.chat.Notice.Members;
 import dev.troupe.tidewire.chat.Notice.Online;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.tidewire.chat.member.ChangeQueue;
 import dev.troupe.tidewire.chat.session.Change;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
@@ -105,10 +106,10 @@ class ChatTest {
     host.say("stay", "first");
     assertThat(rae.hearUpTo("first")).containsExactly("first");
 
-    Objects.requireNonNull(chat.forwarders().heardOf("rae"))
+    Objects.requireNonNull(chat.parts().forwarders().heardOf("rae"))
         .revisions()
         .reversed()
-        .forEach(chat.forwarders()::onChange);
+        .forEach(chat.parts().forwarders()::onChange);
     host.say("gone", "not for outsiders");
     host.say("stay", "second");
 
@@ -275,7 +276,7 @@ class ChatTest {
     una.reading = new CompletableFuture<Boolean>();
 
     una.send(new Request.Join(1, "landing"));
-    await().during(Change.ANSWER_WITHIN.plusSeconds(1)).until(una.notices::isEmpty);
+    await().during(ChangeQueue.ANSWER_WITHIN.plusSeconds(1)).until(una.notices::isEmpty);
     una.reading.complete(null);
 
     assertThat(una.next(Answer.class).tag()).isEqualTo(1);

@@ -93,7 +93,8 @@ class FailingHookTest implements Hooks {
 
     for (int room = 0; room < SESSIONS; room++) {
       var _ =
-          chat.rooms()
+          chat.parts()
+              .rooms()
               .get("room " + room)
               .submit(null, ticket -> new Room.Publish(new Post("mallory", "poison", 0), ticket));
     }

@@ -54,7 +54,7 @@ public final class Household implements AutoCloseable {
 
   public Position post(String text) {
     chat.backend().publish(ROOM, new Post("host", text, 0), null).join();
-    return chat.rooms().get(ROOM).head().join();
+    return chat.parts().rooms().get(ROOM).head().join();
   }
 
   public void close(Person person) {

@@ -66,13 +66,15 @@ class LateJoinTest {
     fillAllPlacesButOne();
     joinUnconfirmed("attic", Fate.UNANSWERED, true);
 
-    await().atMost(PATIENCE).until(() -> chat.memberLists().of("attic").contains("ada").join());
+    await()
+        .atMost(PATIENCE)
+        .until(() -> chat.parts().memberLists().of("attic").contains("ada").join());
     assertThat(change(new Effect.In("cellar", new Position(1, 1))))
         .isEqualTo(Verdict.Denied.TOO_MANY_ROOMS);
 
-    var base = chat.memberships().read("ada").join().asBase();
+    var base = chat.parts().memberships().read("ada").join().asBase();
     var leave = new Intent(new Effect.Out("attic", null, false), base, true);
-    assertThat(chat.memberships().change("ada", leave, PATIENCE).join())
+    assertThat(chat.parts().memberships().change("ada", leave, PATIENCE).join())
         .isInstanceOf(Verdict.Done.class);
     assertThat(change(new Effect.In("cellar", new Position(1, 1))))
         .isInstanceOf(Verdict.Done.class);
@@ -93,7 +95,7 @@ class LateJoinTest {
   /** W13. She joined in an epoch that began on a node whose clock was ahead. */
   @Test
   void orIfTheRoomsNumbersHaveFallenSinceSheJoined() {
-    long ahead = chat.rooms().get("attic").head().join().offset() + 300_000_000;
+    long ahead = chat.parts().rooms().get("attic").head().join().offset() + 300_000_000;
     change(new Effect.In("attic", new Position(1, ahead)));
     var ada = new Person(chat, "ada");
     await().atMost(PATIENCE).until(() -> ada.events.poll() instanceof Event.Live);
@@ -122,7 +124,7 @@ class LateJoinTest {
   private void joinUnconfirmed(String room, Fate fate, boolean isClerkNew) {
     ofCommits = fate;
     var join = new Intent(new Effect.In(room, new Position(1, 1)), Version.NONE, true);
-    assertThat(chat.memberships().change("ada", join, Duration.ofMillis(500)))
+    assertThat(chat.parts().memberships().change("ada", join, Duration.ofMillis(500)))
         .failsWithin(PATIENCE);
     await().atMost(PATIENCE).until(() -> !lateCommits.isEmpty());
     if (isClerkNew) {
@@ -137,7 +139,8 @@ class LateJoinTest {
         .ignoreExceptions()
         .until(
             () ->
-                chat.memberships()
+                chat.parts()
+                    .memberships()
                     .change("ada", new Intent(effect, Version.NONE, true), PATIENCE)
                     .join(),
             _ -> true);

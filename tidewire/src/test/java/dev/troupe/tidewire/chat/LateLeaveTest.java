@@ -26,7 +26,7 @@ class LateLeaveTest {
   private final Household home = new Household(Chat.KEEP_POSTS, this::withALeaveAfterAHead);
   private final Chat chat = home.chat;
   private final Person ada = new Person(chat, "ada", ROOM);
-  private final Version base = chat.memberships().read("ada").join().asBase();
+  private final Version base = chat.parts().memberships().read("ada").join().asBase();
   private final Position end = home.post("first");
 
   @AfterEach
@@ -69,7 +69,7 @@ class LateLeaveTest {
     home.post("second");
     ada.hearUpTo("second");
     var leave = new Intent(new Effect.Out(ROOM, end, false), base, true);
-    chat.memberships().change("ada", leave, PATIENCE).join();
+    chat.parts().memberships().change("ada", leave, PATIENCE).join();
   }
 
   private void assertThatNothingComesAgain() {

@@ -235,7 +235,7 @@ class MissedStaysTest {
     stayWith("read");
     returnUntilLeft();
     home.close(laptop);
-    Position last = chat.rooms().get(ROOM).head().join();
+    Position last = chat.parts().rooms().get(ROOM).head().join();
     home.writeUnheard(new Effect.In(ROOM, last), new Effect.Out(ROOM, null, false));
     home.post("missed");
 
@@ -368,10 +368,12 @@ class MissedStaysTest {
     stayWith("late");
     home.pagesArrive = new CompletableFuture<>();
     laptop.signIn(chat);
-    long version = chat.memberships().read("ada").join().version();
+    long version = chat.parts().memberships().read("ada").join().version();
 
     laptop.send(new Request.Leave(2, ROOM));
-    await().atMost(PATIENCE).until(() -> chat.memberships().read("ada").join().version() > version);
+    await()
+        .atMost(PATIENCE)
+        .until(() -> chat.parts().memberships().read("ada").join().version() > version);
     home.pagesArrive.complete(true);
 
     assertThat(laptop.next(Notice.class)).isInstanceOf(Notice.Left.class);
@@ -418,7 +420,7 @@ class MissedStaysTest {
     stayWith("missed");
     join();
     home.post("next");
-    long era = chat.memberships().read("ada").join().era();
+    long era = chat.parts().memberships().read("ada").join().era();
 
     for (Cursor forged :
         List.of(new Cursor(era + 1, 0, List.of()), new Cursor(era, 99, List.of()))) {

@@ -66,12 +66,12 @@ class OldChatFoldersTest {
       assertThat(chat.backend().listMembers("hall").join().users()).containsOnly("ada", "bob");
       assertThat(chat.backend().listMembers("attic").join().users()).isEmpty();
 
-      Stays bob = chat.memberships().read("bob").join();
+      Stays bob = chat.parts().memberships().read("bob").join();
       EndedStay left = bob.ended().getFirst();
       assertThat(left.room()).isEqualTo("attic");
       assertThat(requireNonNull(left.until()).offset()).isEqualTo(left.from().offset() + 1);
       assertThat(bob.forgotten() == 0).isEqualTo(keptRemovals);
-      assertThat(chat.memberships().read("eve").join().ended())
+      assertThat(chat.parts().memberships().read("eve").join().ended())
           .hasSize(keptRemovals ? 1 : 0)
           .allMatch(EndedStay::isRemoval);
     }

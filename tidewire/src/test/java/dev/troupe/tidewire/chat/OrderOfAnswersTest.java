@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
-import dev.troupe.tidewire.chat.session.Change;
+import dev.troupe.tidewire.chat.member.ChangeQueue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -60,7 +60,7 @@ class OrderOfAnswersTest {
       assertThat(phone.notices).hasAtLeastOneElementOfType(Notice.Answer.class);
       if (!phone.notices.contains(new Notice.Done(2))) { // W871. It may have had no effect.
         assertThat(Duration.ofNanos(System.nanoTime() - sentAt))
-            .isGreaterThan(Change.ANSWER_WITHIN);
+            .isGreaterThan(ChangeQueue.ANSWER_WITHIN);
         phone.reading = stall;
         phone.notices.clear();
         phone.insist(List.of("attic"), Request.Join::new);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.tidewire.chat.session.Change;
+import dev.troupe.tidewire.chat.member.ChangeQueue;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import java.time.Duration;
@@ -177,7 +177,7 @@ public final class Person implements Client {
       long now = System.nanoTime();
       if (answer instanceof Notice.Done) {
         open--;
-      } else if (now - sentAt[(int) answer.tag()] >= Change.ANSWER_WITHIN.toNanos()
+      } else if (now - sentAt[(int) answer.tag()] >= ChangeQueue.ANSWER_WITHIN.toNanos()
           && now - deadline < 0) {
         System.out.println(name + " sends a change again after " + answer);
         ask.accept(answer.tag());

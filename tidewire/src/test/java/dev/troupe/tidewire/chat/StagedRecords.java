@@ -42,7 +42,7 @@ final class StagedRecords {
     await()
         .atMost(Person.PATIENCE)
         .ignoreExceptions()
-        .until(() -> chat.memberships().adopt(user, stays).join());
+        .until(() -> chat.parts().memberships().adopt(user, stays).join());
   }
 
   static void killClerk(Node node, Chat chat, String user) {

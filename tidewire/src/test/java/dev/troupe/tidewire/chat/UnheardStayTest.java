@@ -47,17 +47,17 @@ class UnheardStayTest {
   @Test
   void andAfterACut() {
     assertThatItIsToldAfter(
-        () -> chat.forwarders().start("ada").send(new ForwarderMessage.CutOff()));
+        () -> chat.parts().forwarders().start("ada").send(new ForwarderMessage.CutOff()));
   }
 
   @Test
   void andAfterACrashOfTheForwarder() {
-    assertThatItIsToldAfter(() -> home.node.kill(chat.forwarders().start("ada")));
+    assertThatItIsToldAfter(() -> home.node.kill(chat.parts().forwarders().start("ada")));
   }
 
   @Test
   void andUnderANewLease() {
-    assertThatItIsToldAfter(() -> Lapses.beginAnew(chat.leases(), "ada"));
+    assertThatItIsToldAfter(() -> Lapses.beginAnew(chat.parts().leases(), "ada"));
   }
 
   @Test
@@ -79,7 +79,7 @@ class UnheardStayTest {
     laptop.insist(List.of(ROOM), Request.Leave::new);
 
     home.writeUnheard(new Effect.In(ROOM, last), new Effect.Out(ROOM, null, false));
-    Lapses.beginAnew(chat.leases(), "ada");
+    Lapses.beginAnew(chat.parts().leases(), "ada");
 
     laptop.next(Notice.Left.class);
     assertThat(laptop.takeHeard()).containsExactly("first", "Gap");
@@ -91,7 +91,7 @@ class UnheardStayTest {
     home.writeUnheard(new Effect.Out(ROOM, home.post("first"), true));
     home.readsEnd = new CompletableFuture<>();
 
-    Lapses.beginAnew(chat.leases(), "ada");
+    Lapses.beginAnew(chat.parts().leases(), "ada");
     home.post("secret");
     await()
         .atMost(Person.PATIENCE)
@@ -109,7 +109,7 @@ class UnheardStayTest {
     laptop.hearUpTo("first");
 
     home.writeUnheard(new Effect.Out(ROOM, last, false), new Effect.In(ROOM, last));
-    chat.forwarders().start("ada").send(new ForwarderMessage.CutOff());
+    chat.parts().forwarders().start("ada").send(new ForwarderMessage.CutOff());
     laptop.next(Notice.SignedIn.class);
     home.post("second");
 
@@ -124,7 +124,7 @@ class UnheardStayTest {
         new Effect.In(ROOM, first),
         new Effect.Out(ROOM, first, false),
         new Effect.In(ROOM, home.post("secret")));
-    chat.forwarders().start("ada").send(new ForwarderMessage.CutOff());
+    chat.parts().forwarders().start("ada").send(new ForwarderMessage.CutOff());
     home.post("next");
 
     assertThat(laptop.hearUpTo("next")).containsExactly("next");
@@ -160,8 +160,8 @@ class UnheardStayTest {
   }
 
   private void hear(@Nullable Effect effect) {
-    Stays latest = chat.memberships().read("ada").join();
-    chat.forwarders().onChange(new Revision("ada", latest.era(), latest.version(), effect));
+    Stays latest = chat.parts().memberships().read("ada").join();
+    chat.parts().forwarders().onChange(new Revision("ada", latest.era(), latest.version(), effect));
   }
 
   private void stayWith(String text) {

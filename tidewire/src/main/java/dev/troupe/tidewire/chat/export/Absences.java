@@ -3,10 +3,12 @@ package dev.troupe.tidewire.chat.export;
 import dev.troupe.node.Node;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.StateUnavailableException;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Missed;
 import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.chat.member.MemberLists;
+import dev.troupe.tidewire.chat.presence.Witnesses;
 import dev.troupe.tidewire.membership.Fanout;
+import dev.troupe.tidewire.membership.Memberships;
 import dev.troupe.tidewire.stays.Stay;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Exporter;
@@ -36,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * <p>A list may lack members while one of its homes is away. Those that it has are told of at once,
  * and the posts are not {@linkplain #whenSafe safe} before the rest have been.
  */
-final class Absences implements Exporter<Post> {
+public final class Absences implements Exporter<Post> {
   private static final Logger LOG = LoggerFactory.getLogger(Absences.class);
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(2);
 
@@ -82,7 +84,9 @@ final class Absences implements Exporter<Post> {
     }
   }
 
-  private final Chat chat;
+  private final MemberLists lists;
+  private final Memberships memberships;
+  private final Witnesses witnesses;
   private final Missed.Notifier notifier;
 
   /** It guards the doubts' contents too, and has the notifier called once at a time. */
@@ -91,8 +95,15 @@ final class Absences implements Exporter<Post> {
   private final Map<String, Doubt> doubts = new ConcurrentHashMap<>();
   private long bytesInDoubt;
 
-  Absences(Node node, Chat chat, Missed.Notifier notifier) {
-    this.chat = chat;
+  public Absences(
+      Node node,
+      MemberLists lists,
+      Memberships memberships,
+      Witnesses witnesses,
+      Missed.Notifier notifier) {
+    this.lists = lists;
+    this.memberships = memberships;
+    this.witnesses = witnesses;
     this.notifier = notifier;
     node.<Look>spawn(
             (self, look) -> {
@@ -208,7 +219,7 @@ final class Absences implements Exporter<Post> {
       throws Exception {
     var offline = new HashSet<String>();
     members.values().forEach(offline::addAll);
-    offline.removeAll(chat.witnesses().sessionsOf(offline).get().keySet());
+    offline.removeAll(witnesses.sessionsOf(offline).get().keySet());
     Map<String, Map<String, Long>> joins =
         Fanout.readEach(offline, user -> joinsOf(user, byRoom.keySet())).get();
     var calls = new Calls(notifier);
@@ -225,8 +236,8 @@ final class Absences implements Exporter<Post> {
   }
 
   private CompletableFuture<Roll> rollOf(String room) {
-    SharedSet<String> list = chat.memberLists().of(room);
-    return chat.memberLists()
+    SharedSet<String> list = lists.of(room);
+    return lists
         .list(room)
         .thenCompose(
             found -> {
@@ -242,7 +253,7 @@ final class Absences implements Exporter<Post> {
 
   /** The offsets at which a user has joined those of these rooms that it is in. */
   private CompletableFuture<Map<String, Long>> joinsOf(String user, Set<String> rooms) {
-    return chat.memberships()
+    return memberships
         .read(user)
         .thenApply(
             stays -> {

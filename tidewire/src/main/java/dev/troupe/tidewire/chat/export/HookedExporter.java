@@ -1,8 +1,7 @@
 package dev.troupe.tidewire.chat.export;
 
-import dev.troupe.node.Node;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Hooks;
+import dev.troupe.tidewire.chat.Missed;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.room.Verdicts;
 import dev.troupe.topics.Event;
@@ -12,19 +11,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Passes durable posts to each of the hooks that want them, one after another. */
 public record HookedExporter(List<Exporter<Post>> parts) implements Exporter<Post> {
   /** None if the hooks want no posts, since an export costs each room a second write. */
-  public static Optional<Exporter<Post>> of(Node node, Chat chat) {
-    Hooks hooks = chat.hooks();
+  public static Optional<Exporter<Post>> of(
+      Hooks hooks, boolean keepsPosts, Function<Missed.Notifier, Absences> absences) {
     var parts = new ArrayList<Exporter<Post>>();
     hooks.exporter().ifPresent(parts::add);
-    if (chat.keepsPosts()
+    if (keepsPosts
         && Verdicts.overrides(hooks, "onPublished", String.class, Position.class, Post.class)) {
       parts.add(events -> events.forEach(event -> tell(hooks, event)));
     }
-    hooks.notifier().ifPresent(notifier -> parts.add(new Absences(node, chat, notifier)));
+    hooks.notifier().map(absences).ifPresent(parts::add);
     return parts.isEmpty() ? Optional.empty() : Optional.of(new HookedExporter(List.copyOf(parts)));
   }
 

@@ -29,7 +29,7 @@ public final class Blockages {
 
   private final Node node;
 
-  /** See {@link dev.troupe.tidewire.chat.session.WatchedClient#edges}. */
+  /** See {@code WatchedClient.edges}. */
   private final Map<Pid<?>, AtomicInteger> edgesOf = new ConcurrentHashMap<>();
 
   private volatile int nextSweep = FIRST_SWEEP;

@@ -4,7 +4,6 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
 import dev.troupe.process.Reason;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.forwarder.ForwarderMessage.Open;
 import dev.troupe.tidewire.chat.forwarder.FromUser.Forwarded;
@@ -38,7 +37,7 @@ public final class Forwarder implements Behavior<ForwarderMessage>, RecordCopy.L
   /** For a feed whose stay is not known. */
   private static final Position NO_LIMIT = new Position(0, 0);
 
-  private final Chat chat;
+  private final Forwarders forwarders;
   private final String user;
   private final Feeds<Post, ForwarderMessage> feeds;
   private final Audience sessions;
@@ -53,17 +52,17 @@ public final class Forwarder implements Behavior<ForwarderMessage>, RecordCopy.L
   /** The sessions that wait for their first copy. */
   private List<Open> waiting = List.of();
 
-  Forwarder(Chat chat, String user, CompletableFuture<Boolean> isHeld) {
+  Forwarder(Forwarders forwarders, String user, CompletableFuture<Boolean> isHeld) {
     this.isHeld = isHeld;
-    this.chat = chat;
+    this.forwarders = forwarders;
     this.user = user;
-    sessions = new Audience(chat.blockages());
-    feeds = new Feeds<>(chat.rooms(), FORWARD);
+    sessions = new Audience(forwarders.blockages);
+    feeds = new Feeds<>(forwarders.rooms, FORWARD);
   }
 
   @Override
   public void onStart(Context<ForwarderMessage> self) {
-    copy = new RecordCopy(self, chat, user, this, isHeld);
+    copy = new RecordCopy(self, forwarders, user, this, isHeld);
   }
 
   @Override
@@ -100,7 +99,7 @@ public final class Forwarder implements Behavior<ForwarderMessage>, RecordCopy.L
       case ForwarderMessage.RepeatHeads _ -> feeds.repeatHeads();
       case ForwarderMessage.Retire _ -> {
         if (opened == 0) {
-          chat.forwarders().forget(user);
+          forwarders.forget(user);
           self.stop();
         }
       }
@@ -130,11 +129,11 @@ public final class Forwarder implements Behavior<ForwarderMessage>, RecordCopy.L
     if (!starts.equals(feeds.limits())) {
       feeds.follow(self.pid(), starts);
     }
-    chat.forwarders().publish(user, new Forwarders.Copy(latest, readAt));
+    forwarders.publish(user, new Forwarders.Copy(latest, readAt));
     boolean hasNewReaders = isGood && isInterrupted;
     if (hasNewReaders) {
       isInterrupted = false;
-      chat.signIns().onSignedIn();
+      forwarders.signIns.onSignedIn();
     }
     if (isGood && !waiting.isEmpty()) {
       hasNewReaders |= admit(readAt);

@@ -28,7 +28,7 @@ public sealed interface ForwarderMessage
   /** Asks for a copy with every change that was done before this time. */
   record Check(long since) implements ForwarderMessage {}
 
-  /** A session waits for a copy that it can {@link dev.troupe.tidewire.chat.session.Trust}. */
+  /** A session waits for a copy that it can trust. */
   record Distrusted() implements ForwarderMessage {}
 
   /** The node has heard of a revision, has a lease again, or reaches the user's record again. */

@@ -8,9 +8,13 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.RestartLimit;
-import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.chat.room.Room;
+import dev.troupe.tidewire.lease.Leases;
+import dev.troupe.tidewire.membership.Memberships;
 import dev.troupe.tidewire.stays.Revision;
 import dev.troupe.tidewire.stays.Stays;
+import dev.troupe.topics.EntityTopics;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -42,8 +46,12 @@ public final class Forwarders {
   private record Run(
       Pid<ForwarderMessage> pid, List<Long> crashes, Heard heard, @Nullable Copy copy) {}
 
+  final EntityTopics<Room.Command, Post> rooms;
+  final Leases leases;
+  final SignInQueue signIns;
+  final Blockages blockages;
+
   private final Node node;
-  private final Chat chat;
   private final RestartLimit limit;
   private final Map<String, Run> byUser = new ConcurrentHashMap<>();
   private final LeaseWaiters leaseWaiters;
@@ -53,12 +61,21 @@ public final class Forwarders {
   /** A bit for each of the watcher's last eight looks, which is set if that was late. */
   private volatile byte lateLooks;
 
-  public Forwarders(Node node, Chat chat, RestartLimit limit) {
+  public Forwarders(
+      Node node,
+      EntityTopics<Room.Command, Post> rooms,
+      Memberships memberships,
+      SignInQueue signIns,
+      Blockages blockages,
+      RestartLimit limit) {
     this.node = node;
-    this.chat = chat;
+    this.rooms = rooms;
+    this.signIns = signIns;
+    this.blockages = blockages;
+    leases = memberships.leases();
     this.limit = limit;
-    leaseWaiters = new LeaseWaiters(chat);
-    reads = new RecordReads(user -> chat.memberships().read(user), node::nanoTime);
+    leaseWaiters = new LeaseWaiters(this);
+    reads = new RecordReads(memberships::read, node::nanoTime);
   }
 
   public void watchNodes() {
@@ -78,7 +95,7 @@ public final class Forwarders {
   /** Its forwarder is about to end in an orderly way. */
   void forget(String user) {
     byUser.remove(user);
-    chat.leases().drop(user);
+    leases.drop(user);
   }
 
   /** Null if the user has no forwarder, so that nobody has listened. */
@@ -135,14 +152,21 @@ public final class Forwarders {
     return reach;
   }
 
-  /** Whether this node's timers keep ringing late. One pause does not count. */
-  public boolean areTimersLate() {
-    return Integer.bitCount(Byte.toUnsignedInt(lateLooks)) > 1;
+  /**
+   * Whether work queues for long on this node, although it may not yet refuse any. One late timer
+   * does not count.
+   */
+  public boolean isBehind() {
+    return node.admission().isShedding() || Integer.bitCount(Byte.toUnsignedInt(lateLooks)) > 1;
+  }
+
+  long nanoTime() {
+    return node.nanoTime();
   }
 
   private Run running(String user, @Nullable Run last) {
     if (last == null) {
-      return spawn(user, List.of(), new Heard(node.nanoTime()), chat.leases().hold(user));
+      return spawn(user, List.of(), new Heard(node.nanoTime()), leases.hold(user));
     }
     if (node.isAlive(last.pid())) {
       return last;
@@ -165,14 +189,14 @@ public final class Forwarders {
 
   /** The user stays held throughout, since sessions go by the last copy meanwhile. */
   private Run respawn(String user, List<Long> crashes, Run last) {
-    CompletableFuture<Boolean> isHeld = chat.leases().hold(user);
-    chat.leases().drop(user);
+    CompletableFuture<Boolean> isHeld = leases.hold(user);
+    leases.drop(user);
     return spawn(user, crashes, last.heard(), isHeld);
   }
 
   private Run spawn(
       String user, List<Long> crashes, Heard heard, CompletableFuture<Boolean> isHeld) {
-    return new Run(node.spawn(new Forwarder(chat, user, isHeld)), crashes, heard, null);
+    return new Run(node.spawn(new Forwarder(this, user, isHeld)), crashes, heard, null);
   }
 
   /** Keeps the {@link Reach}, and tells the forwarders for which it has changed. */
@@ -219,7 +243,7 @@ public final class Forwarders {
       if (before.includes(user) && !after.includes(user)) {
         WorkClass.SIGNAL.run(() -> pid.send(new ForwarderMessage.CutOff()));
       } else if (!before.includes(user) && after.includes(user)) {
-        chat.signIns().enqueue(() -> prompt(user));
+        signIns.enqueue(() -> prompt(user));
       }
     }
   }

@@ -3,7 +3,6 @@ package dev.troupe.tidewire.chat.forwarder;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.WorkClass;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.lease.Lease;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,17 +25,17 @@ final class LeaseWaiters implements Behavior<Boolean> {
   /** Those that nobody waits for lack at most a join, and get less while the node is behind. */
   private static final int SLICE_WHEN_BEHIND = 64;
 
-  private final Chat chat;
+  private final Forwarders forwarders;
   private final Map<Lease, SequencedSet<String>> waiting = new HashMap<>();
   private Iterator<String> unswept = List.<String>of().iterator();
   private long sweptFor;
 
-  LeaseWaiters(Chat chat) {
-    this.chat = chat;
+  LeaseWaiters(Forwarders forwarders) {
+    this.forwarders = forwarders;
   }
 
   void add(String user) {
-    Lease lease = chat.leases().of(user);
+    Lease lease = forwarders.leases.of(user);
     synchronized (waiting) {
       waiting.computeIfAbsent(lease, _ -> new LinkedHashSet<>()).add(user);
     }
@@ -50,30 +49,30 @@ final class LeaseWaiters implements Behavior<Boolean> {
   @Override
   public void onMessage(Context<Boolean> self, Boolean tick) {
     List<String> due = takeWaiters();
-    long begunAt = chat.leases().lastBegunAt();
+    long begunAt = forwarders.leases.lastBegunAt();
     if (!unswept.hasNext() && begunAt != sweptFor) {
       sweptFor = begunAt;
-      unswept = chat.forwarders().users();
+      unswept = forwarders.users();
     }
-    int most = chat.isBehind() ? SLICE_WHEN_BEHIND : SLICE / 2;
+    int most = forwarders.isBehind() ? SLICE_WHEN_BEHIND : SLICE / 2;
     while (due.size() < most && unswept.hasNext()) {
       String user = unswept.next();
-      if (chat.forwarders().copyOf(user) instanceof Forwarders.Copy copy
-          && !chat.leases().of(user).covers(copy.readAt())) {
+      if (forwarders.copyOf(user) instanceof Forwarders.Copy copy
+          && !forwarders.leases.of(user).covers(copy.readAt())) {
         due.add(user);
       }
     }
-    WorkClass.RECOVERY.run(() -> due.forEach(chat.forwarders()::prompt));
+    WorkClass.RECOVERY.run(() -> due.forEach(forwarders::prompt));
     self.sendAfter(BETWEEN_SLICES, true);
   }
 
   private List<String> takeWaiters() {
     var due = new ArrayList<String>();
-    long now = chat.nanoTime();
+    long now = forwarders.nanoTime();
     synchronized (waiting) {
       for (SequencedSet<String> users : waiting.values()) {
         // The key is no shard's lease if the node had no view yet.
-        if (chat.leases().of(users.getFirst()).isHeldAt(now)) {
+        if (forwarders.leases.of(users.getFirst()).isHeldAt(now)) {
           while (due.size() < SLICE && !users.isEmpty()) {
             due.add(users.removeFirst());
           }

@@ -5,7 +5,6 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.Timer;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.Backoff;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.lease.Lease;
 import dev.troupe.tidewire.stays.Stays;
 import java.time.Duration;
@@ -43,7 +42,7 @@ final class RecordCopy {
   }
 
   private final Context<ForwarderMessage> self;
-  private final Chat chat;
+  private final Forwarders forwarders;
   private final String user;
   private final Listener listener;
 
@@ -72,16 +71,16 @@ final class RecordCopy {
 
   RecordCopy(
       Context<ForwarderMessage> self,
-      Chat chat,
+      Forwarders forwarders,
       String user,
       Listener listener,
       CompletableFuture<Boolean> isNamed) {
     this.isNamed = isNamed;
     this.self = self;
-    this.chat = chat;
+    this.forwarders = forwarders;
     this.user = user;
     this.listener = listener;
-    wantedAfter = chat.nanoTime();
+    wantedAfter = forwarders.nanoTime();
     readAt = wantedAfter - 1;
   }
 
@@ -139,9 +138,9 @@ final class RecordCopy {
   }
 
   private void review(@Nullable Stays latest) {
-    Heard heard = Objects.requireNonNull(chat.forwarders().heardOf(user));
-    Lease lease = chat.leases().of(user);
-    boolean isHeld = lease.isHeldAt(chat.nanoTime());
+    Heard heard = Objects.requireNonNull(forwarders.heardOf(user));
+    Lease lease = forwarders.leases.of(user);
+    boolean isHeld = lease.isHeldAt(forwarders.nanoTime());
     boolean isGood = false;
     if (latest != null) {
       Stays before = copy;
@@ -161,9 +160,9 @@ final class RecordCopy {
         listener.onCopy(self, after, readAt, isAnswer);
       }
     }
-    if (isInUse && (isAwaited || !isGood) && chat.forwarders().reach().includes(user)) {
+    if (isInUse && (isAwaited || !isGood) && forwarders.reach().includes(user)) {
       if (!isHeld) {
-        chat.forwarders().leaseWaiters().add(user); // The next lease might not cover a read.
+        forwarders.leaseWaiters().add(user); // The next lease might not cover a read.
       } else if (read == null && retry == null) {
         // A lease runs out for a crowd at once, whose reads and replays would fill the live queue.
         beginRead(copy != null && !lease.covers(readAt) ? WorkClass.RECOVERY : WorkClass.current());
@@ -172,8 +171,7 @@ final class RecordCopy {
   }
 
   private void beginRead(WorkClass urgency) {
-    CompletableFuture<Forwarders.Copy> begun =
-        chat.forwarders().reads().read(user, urgency, isNamed);
+    CompletableFuture<Forwarders.Copy> begun = forwarders.reads().read(user, urgency, isNamed);
     read = begun;
     self.onComplete(
         begun,

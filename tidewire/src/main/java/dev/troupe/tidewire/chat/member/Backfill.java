@@ -9,7 +9,8 @@ import dev.troupe.process.Context;
 import dev.troupe.state.Page;
 import dev.troupe.state.SharedRegister;
 import dev.troupe.state.SharedSet;
-import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.Naming;
+import dev.troupe.tidewire.conversion.Conversion;
 import dev.troupe.tidewire.membership.Fanout;
 import dev.troupe.tidewire.membership.Memberships;
 import dev.troupe.tidewire.membership.Reachability;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -53,7 +55,10 @@ public final class Backfill implements Behavior<Boolean> {
       CompletableFuture.delayedExecutor(BETWEEN_LOOKS.toMillis(), TimeUnit.MILLISECONDS);
 
   private final Node node;
-  private final Chat chat;
+  private final MemberLists lists;
+  private final Conversion conversion;
+  private final BooleanSupplier isBehind;
+  private final BooleanSupplier takesClients;
   private final Memberships memberships;
   private final SharedRegister<String> doneIn;
 
@@ -66,10 +71,18 @@ public final class Backfill implements Behavior<Boolean> {
   /** The last list that is done. */
   private String after = "";
 
-  public Backfill(Node node, Chat chat) {
+  public Backfill(
+      Node node,
+      MemberLists lists,
+      Conversion conversion,
+      BooleanSupplier isBehind,
+      BooleanSupplier takesClients) {
     this.node = node;
-    this.chat = chat;
-    memberships = chat.memberships();
+    this.lists = lists;
+    this.conversion = conversion;
+    this.isBehind = isBehind;
+    this.takesClients = takesClients;
+    memberships = lists.memberships;
     doneIn = node.state().register(DONE_IN, String.class);
   }
 
@@ -87,13 +100,13 @@ public final class Backfill implements Behavior<Boolean> {
     return doneIn
         .read()
         .thenCombine(
-            chat.conversion().isClusterNew(),
+            conversion.isClusterNew(),
             (names, isNew) -> names.isEmpty() ? isNew : names.equals(Set.of(node.clusterName())));
   }
 
   private void goOn(Context<Boolean> self, boolean isDone) {
     if (isDone) {
-      chat.memberLists().backfilled().complete(null);
+      lists.backfilled().complete(null);
       self.stop();
     } else if (!Reachability.isFirst(node) || !seesAllKeys()) {
       lookLater(self);
@@ -103,7 +116,7 @@ public final class Backfill implements Behavior<Boolean> {
       then(
           self,
           node.state().keys(Memberships.MEMBERS_OF, after, LISTS_A_PAGE),
-          lists -> searchLists(self, lists));
+          page -> searchLists(self, page));
     }
   }
 
@@ -134,7 +147,7 @@ public final class Backfill implements Behavior<Boolean> {
                     room -> relistUnless(memberships.membersOf(room).contains(user), room, user)));
   }
 
-  private void searchLists(Context<Boolean> self, Page<String> lists) {
+  private void searchLists(Context<Boolean> self, Page<String> page) {
     if (!seesAllKeys()) {
       lookLater(self);
       return;
@@ -142,10 +155,10 @@ public final class Backfill implements Behavior<Boolean> {
     largeRecords.clear();
     then(
         self,
-        Fanout.forEach(lists.items(), PARTS_AT_ONCE, this::dropStrangers),
+        Fanout.forEach(page.items(), PARTS_AT_ONCE, this::dropStrangers),
         _ -> {
-          after = lists.items().isEmpty() ? after : lists.items().getLast();
-          if (lists.more()) {
+          after = page.items().isEmpty() ? after : page.items().getLast();
+          if (page.more()) {
             self.pid().send(true);
           } else {
             then(self, doneIn.set(node.clusterName()), _ -> self.pid().send(true));
@@ -163,7 +176,7 @@ public final class Backfill implements Behavior<Boolean> {
 
   private CompletableFuture<Void> dropStrangers(String room, Page<String> listed) {
     SharedSet<String> members = memberships.membersOf(room);
-    List<String> users = listed.items().stream().filter(Chat::isName).toList();
+    List<String> users = listed.items().stream().filter(Naming::isName).toList();
     return Fanout.forEach(users, MEMBERS_AT_ONCE, user -> dropIfAStranger(room, user))
         .thenCompose(
             _ ->
@@ -196,7 +209,7 @@ public final class Backfill implements Behavior<Boolean> {
 
   /** While this node is behind, each of the few reads under way follows a pause. */
   private CompletableFuture<Stays> recordOf(String user) {
-    return chat.isBehind()
+    return isBehind.getAsBoolean()
         ? completedFuture(user).thenComposeAsync(memberships::read, AFTER_A_PAUSE)
         : memberships.read(user);
   }
@@ -210,7 +223,7 @@ public final class Backfill implements Behavior<Boolean> {
   }
 
   private boolean seesAllKeys() {
-    return chat.takesClients() && Reachability.seesAllKeys(node);
+    return takesClients.getAsBoolean() && Reachability.seesAllKeys(node);
   }
 
   private static <T> void then(

@@ -1,6 +1,6 @@
 package dev.troupe.tidewire.chat.member;
 
-import dev.troupe.tidewire.chat.session.Change;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
  * miss its deadline together, and try again. Thread-safe.
  */
 public final class ChangeQueue {
+  /** A join or a leave is answered within this time. */
+  public static final Duration ANSWER_WITHIN = Duration.ofSeconds(3);
+
   /** That leaves a change half of its time. */
-  private static final long LONGEST_WAIT = Change.ANSWER_WITHIN.toNanos() / 2;
+  private static final long LONGEST_WAIT = ANSWER_WITHIN.toNanos() / 2;
 
   private record Waiter(
       CompletableFuture<Boolean> turn, CompletableFuture<Boolean> over, long since) {}
@@ -52,7 +55,7 @@ public final class ChangeQueue {
         waiter
             .over()
             .copy()
-            .completeOnTimeout(true, Change.ANSWER_WITHIN.toMillis(), TimeUnit.MILLISECONDS)
+            .completeOnTimeout(true, ANSWER_WITHIN.toMillis(), TimeUnit.MILLISECONDS)
             .thenRun(this::passOn);
   }
 

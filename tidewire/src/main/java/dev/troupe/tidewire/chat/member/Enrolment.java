@@ -4,10 +4,8 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.ChangedException;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.OvertakenException;
 import dev.troupe.tidewire.chat.TooManyRoomsException;
-import dev.troupe.tidewire.chat.session.Change;
 import dev.troupe.tidewire.stays.Effect;
 import dev.troupe.tidewire.stays.Intent;
 import dev.troupe.tidewire.stays.Stay;
@@ -58,7 +56,7 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
     record Conditional(Version base) implements Sender {}
   }
 
-  private final Chat chat;
+  private final Enrolments enrolments;
   private final String user;
   private final String room;
   private final Kind kind;
@@ -77,14 +75,14 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
 
   private long sentAt;
 
-  public Enrolment(
-      Chat chat,
+  Enrolment(
+      Enrolments enrolments,
       String user,
       String room,
       Kind kind,
       Sender sender,
       CompletableFuture<Version> done) {
-    this.chat = chat;
+    this.enrolments = enrolments;
     this.user = user;
     this.room = room;
     this.kind = kind;
@@ -100,7 +98,7 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
   public void onStart(Context<Try> self) {
     self.onComplete(done, _ -> self.stop(), _ -> self.stop());
     if (kind == Kind.LEAVE && !(sender instanceof Sender.Conditional)) {
-      CompletableFuture<Stays> read = chat.memberships().read(user);
+      CompletableFuture<Stays> read = enrolments.memberships().read(user);
       var _ = done.whenComplete((_, _) -> read.cancel(false));
       self.onComplete(read, stays -> beginAt(self, stays), _ -> prepare(self));
     } else {
@@ -121,7 +119,7 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
   /** That spares a removal the try that would only be stale. */
   private void beginAt(Context<Try> self, Stays stays) {
     if (!(sender instanceof Sender.Unseen(long arrivedAt))
-        || chat.nanoTime() - arrivedAt <= PROMPT) {
+        || enrolments.node().nanoTime() - arrivedAt <= PROMPT) {
       base = stays.asBase();
       needsEnd = stays.open().containsKey(room);
     }
@@ -131,14 +129,14 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
   /** An import that follows an earlier stay gets posts from now on, or some would come twice. */
   private void prepare(Context<Try> self) {
     if (kind == Kind.LEAVE && needsEnd) {
-      self.onComplete(chat.findEnd(room), end -> remove(self, end), _ -> remove(self, null));
+      self.onComplete(enrolments.findEnd(room), end -> remove(self, end), _ -> remove(self, null));
     } else if (kind == Kind.LEAVE) {
       remove(self, null);
     } else if (kind == Kind.IMPORT && base.equals(Version.NONE)) {
       awaitTurn(self, new Effect.In(room, Stay.LONG_AGO));
     } else {
       self.onComplete(
-          chat.rooms().get(room).head(),
+          enrolments.rooms().get(room).head(),
           head ->
               awaitTurn(self, new Effect.In(room, head, kind == Kind.JOIN ? head : Stay.LONG_AGO)),
           _ -> tryAgain(self));
@@ -152,7 +150,7 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
   private void awaitTurn(Context<Try> self, Effect effect) {
     var over = new CompletableFuture<Boolean>();
     self.onComplete(
-        chat.changes().enter(over),
+        enrolments.queue().enter(over),
         hasTurn -> {
           if (done.isDone()) {
             over.complete(true);
@@ -165,10 +163,11 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
   }
 
   private void send(Context<Try> self, Effect effect, CompletableFuture<Boolean> over) {
-    sentAt = chat.nanoTime();
+    sentAt = enrolments.node().nanoTime();
     self.onComplete(
-        chat.memberships()
-            .change(user, new Intent(effect, base, false), Change.ANSWER_WITHIN)
+        enrolments
+            .memberships()
+            .change(user, new Intent(effect, base, false), ChangeQueue.ANSWER_WITHIN)
             .whenComplete((_, _) -> over.complete(true)),
         verdict -> onVerdict(self, verdict),
         _ -> {
@@ -199,7 +198,8 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
                   "The user was removed from this room. To undo that, send the ETag of this answer as If-Match",
                   stale.touched()));
       case Sender.Unseen(long arrivedAt)
-          when chat.nanoTime() - arrivedAt > Math.max(PROMPT, stale.unopposedFor()) -> {
+          when enrolments.node().nanoTime() - arrivedAt
+              > Math.max(PROMPT, stale.unopposedFor()) -> {
         // The answer's own way may account for that. Unless it cannot, the next try decides.
         if (sentAt - arrivedAt > stale.unopposedFor()) {
           refuse(new OvertakenException());

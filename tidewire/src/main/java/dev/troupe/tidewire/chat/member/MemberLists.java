@@ -4,6 +4,7 @@ import dev.troupe.state.Agreed;
 import dev.troupe.state.SharedSet;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Notice;
+import dev.troupe.tidewire.membership.Memberships;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,18 +34,18 @@ public final class MemberLists {
     }
   }
 
-  private final Chat chat;
+  final Memberships memberships;
   private final CompletableFuture<Void> backfilled = new CompletableFuture<>();
 
   /** For each room that is being read, the requests that have come since. They share the next. */
   private final Map<String, List<CompletableFuture<Members>>> waiting = new HashMap<>();
 
-  public MemberLists(Chat chat) {
-    this.chat = chat;
+  public MemberLists(Memberships memberships) {
+    this.memberships = memberships;
   }
 
   public SharedSet<String> of(String room) {
-    return chat.memberships().membersOf(room);
+    return memberships.membersOf(room);
   }
 
   /** See {@link Backfill}. No list is complete before. */

@@ -6,7 +6,6 @@ import dev.troupe.state.Write;
 import dev.troupe.state.WriteFailedException;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.WriteOutcome.Why;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.stays.Effect;
 import dev.troupe.tidewire.stays.Intent;
 import dev.troupe.tidewire.stays.Stay;
@@ -17,16 +16,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
-/** See {@link Chat#preload}. Unlike an {@link Enrolment}, it takes no process and no turn. */
+/**
+ * An import into a cluster without clients. Unlike an {@link Enrolment}, it takes no process and no
+ * turn.
+ */
 public final class Preload extends Write {
   private static final Duration ONE_TRY = Duration.ofSeconds(5);
   private static final Executor AFTER_A_PAUSE =
       CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS);
 
-  private record Membership(Chat chat, String user, String room) {
+  private record Membership(Enrolments enrolments, String user, String room) {
     CompletableFuture<WriteOutcome> store() {
       var intent = new Intent(new Effect.In(room, Stay.LONG_AGO), Version.NONE, false);
-      return chat.memberships()
+      return enrolments
+          .memberships()
           .change(user, intent, ONE_TRY)
           .thenCompose(this::outcomeOf)
           .exceptionally(failure -> new WriteOutcome.Unknown(String.valueOf(failure.getMessage())));
@@ -36,7 +39,7 @@ public final class Preload extends Write {
       return switch (verdict) {
         case Verdict.Done _ -> completedFuture(new WriteOutcome.Acknowledged());
         case Verdict.Stale _ ->
-            chat.backend()
+            enrolments
                 .change(user, room, Enrolment.Kind.IMPORT, ONE_TRY)
                 .thenApply(_ -> new WriteOutcome.Acknowledged());
         case Verdict.Denied.TOO_MANY_ROOMS -> refused(Why.TOO_LARGE, "is in too many rooms");
@@ -64,7 +67,7 @@ public final class Preload extends Write {
     CompletableFuture<WriteOutcome> insist(WriteOutcome last, long deadline) {
       if (last instanceof WriteOutcome.Acknowledged
           || (last instanceof WriteOutcome.Refused(var why, var _) && why == Why.TOO_LARGE)
-          || chat.nanoTime() - deadline >= 0) {
+          || enrolments.node().nanoTime() - deadline >= 0) {
         return completedFuture(last);
       }
       return completedFuture(last)
@@ -90,8 +93,8 @@ public final class Preload extends Write {
             });
   }
 
-  public static Write of(Chat chat, String user, String room) {
-    var membership = new Membership(chat, user, room);
+  public static Write of(Enrolments enrolments, String user, String room) {
+    var membership = new Membership(enrolments, user, room);
     return new Preload(membership, membership.store());
   }
 
@@ -107,7 +110,8 @@ public final class Preload extends Write {
 
   @Override
   public Write retrying(Duration patience) {
-    long deadline = membership.chat().nanoTime() + TimeUnit.NANOSECONDS.convert(patience);
+    long deadline =
+        membership.enrolments().node().nanoTime() + TimeUnit.NANOSECONDS.convert(patience);
     return new Preload(membership, outcome.thenCompose(it -> membership.insist(it, deadline)));
   }
 }

@@ -8,7 +8,6 @@ import dev.troupe.process.Context;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.TypeName;
-import dev.troupe.tidewire.chat.session.Session;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +24,12 @@ import java.util.function.Consumer;
  * it lacks sessions that are new or beyond a cut. Thread-safe.
  */
 public final class Disconnections {
+  /**
+   * A client that has been interrupted for so long is sent elsewhere. That is half of the time
+   * after which a silent node is removed by default.
+   */
+  public static final Duration LONGEST_INTERRUPTION = Duration.ofSeconds(30);
+
   private static final Factory<String, WhoIsSilent> CLOSER =
       new Factory<>("chat/disconnect", String.class, WhoIsSilent.class);
   private static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -32,7 +37,7 @@ public final class Disconnections {
   /**
    * By then a node that is cut off has sent its clients away, whether or not it is still a member.
    */
-  private static final long TO_EMPTY = Session.LONGEST_INTERRUPTION.plusSeconds(10).toNanos();
+  private static final long TO_EMPTY = LONGEST_INTERRUPTION.plusSeconds(10).toNanos();
 
   /** What a node that has closed the connections is asked. */
   @TypeName("dev.troupe.tidewire.chat.Disconnections$WhoIsSilent")

@@ -7,9 +7,8 @@ import dev.troupe.process.Context;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.TypeName;
-import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.state.Presence;
 import dev.troupe.tidewire.chat.SessionMessage;
-import dev.troupe.tidewire.chat.session.Receipts;
 import dev.troupe.tidewire.membership.Fanout;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,17 +70,15 @@ public final class Witnesses {
   }
 
   private final Node node;
-  private final Chat chat;
 
-  public Witnesses(Node node, Chat chat) {
+  public Witnesses(Node node) {
     this.node = node;
-    this.chat = chat;
     node.cluster().define(WITNESS, _ -> new Witness());
   }
 
   /** How many sessions each of these users has, if any. It fails if a presence cannot be read. */
   public CompletableFuture<Map<String, Integer>> sessionsOf(Collection<String> users) {
-    return Fanout.readEach(users, user -> chat.presenceOf(user).read()).thenCompose(this::confirm);
+    return Fanout.readEach(users, user -> presenceOf(user).read()).thenCompose(this::confirm);
   }
 
   private CompletableFuture<Map<String, Integer>> confirm(
@@ -92,7 +89,7 @@ public final class Witnesses {
           for (Pid<?> session : sessions.keySet()) {
             byNode
                 .computeIfAbsent(session.node(), _ -> new ArrayList<>())
-                .add(new Present(user, Receipts.asSession(session)));
+                .add(new Present(user, asSession(session)));
           }
         });
     var counts = new ConcurrentHashMap<String, Integer>();
@@ -117,5 +114,14 @@ public final class Witnesses {
             witness -> witness.<Living>ask(reply -> new WhichLive(sessions, reply), PATIENCE))
         .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(_ -> new Living(List.of()));
+  }
+
+  public Presence<Boolean> presenceOf(String user) {
+    return node.state().presence("online/" + user, Boolean.class);
+  }
+
+  @SuppressWarnings("unchecked") // Only sessions are made present.
+  public static Pid<SessionMessage> asSession(Pid<?> present) {
+    return (Pid<SessionMessage>) present;
   }
 }

@@ -2,7 +2,6 @@ package dev.troupe.tidewire.chat.room;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Notice.Answer;
@@ -11,6 +10,7 @@ import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.Rejections;
 import dev.troupe.tidewire.chat.Request;
+import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Event.Published;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Receipt;
@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Edits and deletions. The post is read and the hooks are asked on the node that has the request,
  * so a slow hook holds up no room. Thread-safe.
  */
-public record Corrections(Chat chat, Moderator moderator) {
+public record Corrections(
+    EntityTopics<Room.Command, Post> rooms, boolean keepsPosts, Hooks hooks, Moderator moderator) {
   /** It gives the answer, after it has sent the request to its room if that is allowed. */
   public interface Step extends Supplier<CompletableFuture<Answer>> {}
 
@@ -39,12 +40,12 @@ public record Corrections(Chat chat, Moderator moderator) {
   public CompletableFuture<Step> prepare(
       @Nullable String user, Request.OfAPost request, long readableAbove) {
     long number = request.number();
-    if (!chat.keepsPosts()) {
+    if (!keepsPosts) {
       return refusal(request, Refusal.NOT_DURABLE);
     } else if (number <= readableAbove) {
       return refusal(request, Refusal.NO_SUCH_POST);
     }
-    return chat.rooms()
+    return rooms
         .get(request.room())
         .scan(number - 1, 1)
         .thenApply(
@@ -78,7 +79,6 @@ public record Corrections(Chat chat, Moderator moderator) {
     if (user == null) {
       return completedFuture(true);
     }
-    Hooks hooks = chat.hooks();
     return Verdicts.inTime(
         () ->
             request instanceof Request.Edit
@@ -94,7 +94,7 @@ public record Corrections(Chat chat, Moderator moderator) {
     Key key = edit.key() == null ? null : new Key(whose, edit.key());
     Step send =
         () ->
-            chat.rooms()
+            rooms
                 .get(edit.room())
                 .submit(key, edit.after(), ticket -> new Room.Edit(edit.number(), post, ticket))
                 .thenApply(receipt -> Room.answer(edit.tag(), receipt));
@@ -111,7 +111,7 @@ public record Corrections(Chat chat, Moderator moderator) {
   }
 
   private CompletableFuture<Answer> send(Request.Delete delete) {
-    return chat.rooms()
+    return rooms
         .get(delete.room())
         .submit(null, ticket -> new Room.Delete(List.of(delete.number()), ticket))
         .thenApply(

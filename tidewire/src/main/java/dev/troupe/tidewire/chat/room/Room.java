@@ -6,7 +6,6 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
 import dev.troupe.process.TypeName;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Notice.Answer;
@@ -57,6 +56,7 @@ public final class Room implements Behavior<Room.Command> {
   public record Keep(TopicLimits limits, Ticket ticket) implements Command {}
 
   public static final String KIND = "room";
+  public static final Duration KEEP_POSTS = Duration.ofHours(1);
   private static final Numbering NUMBERING = Numbering.FROM_TIME_OF_DAY;
   private static final Duration PASSIVATE_AFTER = Duration.ofMinutes(15);
 
@@ -88,7 +88,7 @@ public final class Room implements Behavior<Room.Command> {
     this.moderator = moderator.isOn() ? moderator : null;
   }
 
-  /** See {@link Chat#Chat(Node, dev.troupe.process.supervision.RestartLimit, Duration, Hooks)}. */
+  /** With zero for {@code keepPosts} they are only in memory, and with null kept as by default. */
   public static EntityTopics<Command, Post> declare(
       Node node,
       Hooks hooks,
@@ -109,7 +109,7 @@ public final class Room implements Behavior<Room.Command> {
 
   private static Durability durability(@Nullable Duration keepPosts) {
     Durability kept = Durability.DEFAULT.withBytes(MOST_BYTES_KEPT).withNumbering(NUMBERING);
-    return keepPosts == null ? kept.withAgeOfAtLeast(Chat.KEEP_POSTS) : kept.withAge(keepPosts);
+    return keepPosts == null ? kept.withAgeOfAtLeast(KEEP_POSTS) : kept.withAge(keepPosts);
   }
 
   /** What the client is told of its post. */

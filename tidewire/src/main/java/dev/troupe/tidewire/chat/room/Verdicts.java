@@ -1,7 +1,7 @@
 package dev.troupe.tidewire.chat.room;
 
 import dev.troupe.tidewire.chat.Hooks;
-import dev.troupe.tidewire.chat.session.Change;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -12,6 +12,8 @@ import org.slf4j.LoggerFactory;
 /** Asks the {@link Hooks} from a session or a room, which must survive them. */
 public final class Verdicts {
   private static final Logger LOG = LoggerFactory.getLogger(Verdicts.class);
+
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
 
   private Verdicts() {}
 
@@ -42,6 +44,6 @@ public final class Verdicts {
 
   /** Like {@link #of}, and it also fails if the hook takes too long. */
   public static CompletableFuture<Boolean> inTime(Supplier<CompletableFuture<Boolean>> hook) {
-    return of(hook).orTimeout(Change.ANSWER_WITHIN.toMillis(), TimeUnit.MILLISECONDS);
+    return of(hook).orTimeout(LONGEST_WAIT.toMillis(), TimeUnit.MILLISECONDS);
   }
 }

@@ -28,9 +28,8 @@ record Bookmark(
     @Nullable Cursor cursor,
     @Nullable Map<String, Position> left) {
   /**
-   * A client remembers {@link dev.troupe.tidewire.chat.Chat#MAX_LEFT_ROOMS} in the order in which
-   * it was told, and would be told of any others at each sign-in. This leaves slack for another
-   * order.
+   * A client remembers {@code Chat.MAX_LEFT_ROOMS} in the order in which it was told, and would be
+   * told of any others at each sign-in. This leaves slack for another order.
    */
   private static final int ROOMS_BY_LEFT = 600;
 

@@ -4,13 +4,13 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Timer;
 import dev.troupe.process.supervision.Backoff;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Done;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.tidewire.chat.SessionMessage;
+import dev.troupe.tidewire.chat.member.ChangeQueue;
 import dev.troupe.tidewire.chat.room.Verdicts;
 import dev.troupe.tidewire.membership.Seldom;
 import dev.troupe.tidewire.stays.Effect;
@@ -37,8 +37,6 @@ import org.slf4j.LoggerFactory;
  * before the try's permission and head were asked for.
  */
 public final class Change {
-  public static final Duration ANSWER_WITHIN = Duration.ofSeconds(3);
-
   private static final Logger LOG = LoggerFactory.getLogger(Change.class);
   private static final Seldom WARNINGS = new Seldom();
 
@@ -52,7 +50,7 @@ public final class Change {
   public record Retry(String room) implements SessionMessage.Internal {}
 
   private final Context<SessionMessage> self;
-  private final Chat chat;
+  private final ChatParts chat;
   private final Changes session;
   private final long tag;
   private final String room;
@@ -81,8 +79,8 @@ public final class Change {
     this.tag = tag;
     this.room = room;
     this.isJoin = isJoin;
-    endsAt = chat.nanoTime() + ANSWER_WITHIN.toNanos();
-    deadline = self.sendAfter(ANSWER_WITHIN, new Expired(room));
+    endsAt = chat.nanoTime() + ChangeQueue.ANSWER_WITHIN.toNanos();
+    deadline = self.sendAfter(ChangeQueue.ANSWER_WITHIN, new Expired(room));
   }
 
   void begin() {
@@ -162,7 +160,7 @@ public final class Change {
     } else if (chat.keepsPosts() || session.reader.isLive(room)) {
       effect = chat.rooms().get(room).head().thenApply(at);
     } else {
-      effect = chat.findEnd(room).thenApply(at).exceptionally(_ -> blind);
+      effect = chat.enrolments().findEnd(room).thenApply(at).exceptionally(_ -> blind);
     }
     then(effect, out -> submit(out, base, isThere));
   }
@@ -175,7 +173,7 @@ public final class Change {
             refuse(Refusal.UNAVAILABLE);
             return;
           }
-          turn = turn != null ? turn : chat.changes().enter(over);
+          turn = turn != null ? turn : chat.enrolments().queue().enter(over);
           then(
               turn,
               hasTurn -> {

@@ -1,7 +1,6 @@
 package dev.troupe.tidewire.chat.session;
 
 import dev.troupe.process.Context;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Client;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Post;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Changes {
   final Context<SessionMessage> self;
-  final Chat chat;
+  final ChatParts chat;
   final Client client;
   final Reader<Post> reader;
   final Following following;
@@ -41,7 +40,7 @@ final class Changes {
 
   Changes(
       Context<SessionMessage> self,
-      Chat chat,
+      ChatParts chat,
       Client client,
       Reader<Post> reader,
       Following following,

@@ -1,7 +1,6 @@
 package dev.troupe.tidewire.chat.session;
 
 import dev.troupe.process.Context;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Client;
 import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Refusal;
@@ -25,7 +24,7 @@ final class Editing {
   private static final int MOST_WAITING = 64;
 
   private final Context<SessionMessage> self;
-  private final Chat chat;
+  private final ChatParts chat;
   private final Client client;
   private final Function<String, @Nullable Position> joinedAt;
   private final Queue<Request.OfAPost> waiting = new ArrayDeque<>(1);
@@ -33,7 +32,7 @@ final class Editing {
   /** {@code joinedAt} gives null for a room that the user is not known to be in. */
   Editing(
       Context<SessionMessage> self,
-      Chat chat,
+      ChatParts chat,
       Client client,
       Function<String, @Nullable Position> joinedAt) {
     this.self = self;

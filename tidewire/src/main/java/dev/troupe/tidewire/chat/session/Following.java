@@ -2,7 +2,6 @@ package dev.troupe.tidewire.chat.session;
 
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Client;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Post;
@@ -64,7 +63,7 @@ final class Following implements Arrears.Recipient {
   }
 
   private final Context<SessionMessage> self;
-  private final Chat chat;
+  private final ChatParts chat;
   private final Client client;
   private final Reader<Post> reader;
   private final Listener session;
@@ -75,7 +74,7 @@ final class Following implements Arrears.Recipient {
 
   Following(
       Context<SessionMessage> self,
-      Chat chat,
+      ChatParts chat,
       Client client,
       Reader<Post> reader,
       Listener session) {

@@ -41,7 +41,7 @@ final class Reading {
   private static final Duration AFTER_TOO_MANY_LISTS = Duration.ofMillis(200);
 
   private final Context<SessionMessage> self;
-  private final Chat chat;
+  private final ChatParts chat;
   private final Client client;
   private final Reader<Post> reader;
   private final Supplier<Stays> copy;
@@ -61,7 +61,7 @@ final class Reading {
    */
   Reading(
       Context<SessionMessage> self,
-      Chat chat,
+      ChatParts chat,
       Client client,
       Reader<Post> reader,
       Supplier<Stays> copy,

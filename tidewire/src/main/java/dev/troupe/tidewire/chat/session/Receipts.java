@@ -6,6 +6,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.TypeName;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.SessionMessage;
+import dev.troupe.tidewire.chat.presence.Witnesses;
 import dev.troupe.tidewire.conversation.ReadMarks;
 import dev.troupe.tidewire.membership.Fanout;
 import dev.troupe.topics.Position;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,23 +34,27 @@ public final class Receipts implements ReadMarks.Listener {
 
   private record Sizes(long readFrom, Map<String, CompletableFuture<Boolean>> isSmall) {}
 
-  private final Chat chat;
+  private final Supplier<ChatParts> parts;
   private volatile @Nullable Sizes sizes;
 
-  public Receipts(Chat chat) {
-    this.chat = chat;
+  /** The parts are needed only once they have all been made. */
+  public Receipts(Supplier<ChatParts> parts) {
+    this.parts = parts;
   }
 
   @Override
   public void onMarked(String user, Map<String, Position> marks, @Nullable Pid<?> origin) {
     var _ =
-        chat.presenceOf(user)
+        parts
+            .get()
+            .witnesses()
+            .presenceOf(user)
             .read()
             .thenAccept(
                 sessions ->
                     sessions.keySet().stream()
                         .filter(session -> !session.equals(origin))
-                        .forEach(session -> asSession(session).send(new Told(marks))));
+                        .forEach(session -> Witnesses.asSession(session).send(new Told(marks))));
     marks.forEach(
         (room, position) -> {
           var _ =
@@ -57,7 +63,9 @@ public final class Receipts implements ReadMarks.Listener {
                       isSmall -> {
                         if (isSmall) {
                           var _ =
-                              chat.signals()
+                              parts
+                                  .get()
+                                  .signals()
                                   .get(room)
                                   .publish(Signals.Signal.ofReading(user, position));
                         }
@@ -67,7 +75,9 @@ public final class Receipts implements ReadMarks.Listener {
 
   /** The marks of those members who have one, by user. It is empty if the room is not small. */
   public CompletableFuture<Optional<Map<String, Position>>> of(String room) {
-    return chat.memberLists()
+    return parts
+        .get()
+        .memberLists()
         .list(room)
         .thenCompose(
             members ->
@@ -79,7 +89,12 @@ public final class Receipts implements ReadMarks.Listener {
   private CompletableFuture<Map<String, Position>> marksOf(List<String> users, String room) {
     return Fanout.readEach(
             users,
-            user -> chat.readMarks().of(user).thenApply(all -> Optional.ofNullable(all.get(room))))
+            user ->
+                parts
+                    .get()
+                    .readMarks()
+                    .of(user)
+                    .thenApply(all -> Optional.ofNullable(all.get(room))))
         .thenApply(
             marks -> {
               var found = new HashMap<String, Position>();
@@ -89,7 +104,7 @@ public final class Receipts implements ReadMarks.Listener {
   }
 
   private CompletableFuture<Boolean> isSmall(String room) {
-    long now = chat.nanoTime();
+    long now = parts.get().nanoTime();
     Sizes known = sizes;
     if (known == null || now - known.readFrom() > SIZES_LAST) {
       sizes = known = new Sizes(now, new ConcurrentHashMap<>());
@@ -102,14 +117,11 @@ public final class Receipts implements ReadMarks.Listener {
   }
 
   private CompletableFuture<Boolean> readSize(String room) {
-    return chat.memberLists()
+    return parts
+        .get()
+        .memberLists()
         .of(room)
         .excerpt(1)
         .thenApply(it -> it.size() <= Chat.MAX_SHARING_READS);
-  }
-
-  @SuppressWarnings("unchecked") // Only sessions are made present.
-  public static Pid<SessionMessage> asSession(Pid<?> present) {
-    return (Pid<SessionMessage>) present;
   }
 }

@@ -3,7 +3,6 @@ package dev.troupe.tidewire.chat.session;
 import dev.troupe.process.Context;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.Backoff;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Client;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.SessionMessage;
@@ -63,7 +62,7 @@ public final class Remainders {
   }
 
   private final Context<SessionMessage> self;
-  private final Chat chat;
+  private final ChatParts chat;
   private final Client client;
   private final Following.Listener session;
   private final Arrears arrears;
@@ -79,7 +78,7 @@ public final class Remainders {
 
   Remainders(
       Context<SessionMessage> self,
-      Chat chat,
+      ChatParts chat,
       Client client,
       Following.Listener session,
       Arrears arrears) {
@@ -196,7 +195,7 @@ public final class Remainders {
   private void goOnLater() throws Exception {
     if (!chat.keepsPosts() && !chat.reachesAllNodes()) {
       long patience =
-          (chat.backend().hasANodeFallenSilent() ? PATIENCE : OUTLASTS_A_RESTART).toNanos();
+          (chat.disconnections().hasANodeFallenSilent() ? PATIENCE : OUTLASTS_A_RESTART).toNanos();
       for (Rest rest : open.values()) {
         if (chat.nanoTime() - rest.movedAt >= patience && mayTell(rest.need)) {
           arrears.skipRest(rest.need);

@@ -1,7 +1,6 @@
 package dev.troupe.tidewire.chat.session;
 
 import dev.troupe.process.Context;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Client;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Notice.Refusal;
@@ -33,7 +32,7 @@ public final class Scrollback {
   private static final int ENOUGH_CHARACTERS = 48 << 10;
 
   private final Context<SessionMessage> self;
-  private final Chat chat;
+  private final ChatParts chat;
   private final Client client;
   private final Function<String, @Nullable Position> joinedAt;
   private final Queue<Request.History> waiting = new ArrayDeque<>(1);
@@ -41,7 +40,7 @@ public final class Scrollback {
   /** {@code joinedAt} gives null for a room that the user is not known to be in. */
   Scrollback(
       Context<SessionMessage> self,
-      Chat chat,
+      ChatParts chat,
       Client client,
       Function<String, @Nullable Position> joinedAt) {
     this.self = self;

@@ -8,8 +8,8 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.Timer;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.Backoff;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Client;
+import dev.troupe.tidewire.chat.Naming;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Refusal;
@@ -22,6 +22,7 @@ import dev.troupe.tidewire.chat.forwarder.ForwarderMessage;
 import dev.troupe.tidewire.chat.forwarder.Forwarders;
 import dev.troupe.tidewire.chat.forwarder.FromUser;
 import dev.troupe.tidewire.chat.forwarder.FromUser.Forwarded;
+import dev.troupe.tidewire.chat.presence.Disconnections;
 import dev.troupe.tidewire.chat.room.Room;
 import dev.troupe.tidewire.chat.room.Verdicts;
 import dev.troupe.tidewire.stays.Stay;
@@ -51,12 +52,6 @@ public final class Session extends Trust
    * is lost. A room that is suspended meanwhile does not wait for it.
    */
   private static final Duration GRACE = Duration.ofMillis(1500);
-
-  /**
-   * A client that has been interrupted for so long is sent elsewhere. That is half of the time
-   * after which a silent node is removed by default.
-   */
-  public static final Duration LONGEST_INTERRUPTION = Duration.ofSeconds(30);
 
   private static final Backoff RETRIES =
       Backoff.between(Duration.ofMillis(4), Duration.ofMillis(300));
@@ -103,7 +98,7 @@ public final class Session extends Trust
   /** The receipts that it awaits, as long as it has no submitter to count them. */
   private byte receiptsByMail;
 
-  public Session(Chat chat, Client client) {
+  public Session(ChatParts chat, Client client) {
     super(chat);
     this.client = new WatchedClient(client, chat);
   }
@@ -265,7 +260,7 @@ public final class Session extends Trust
   @Override
   public void onDown(Context<SessionMessage> self, Down down) throws Exception {
     forwarder = null;
-    if (chat.isBehind()) {
+    if (chat.forwarders().isBehind()) {
       interruptForNow(self, down.reason()); // The queues take the time that a grace would need.
     } else if (isSignedIn()) {
       beginGrace(self, down.reason());
@@ -305,7 +300,7 @@ public final class Session extends Trust
 
   private void interruptForNow(Context<SessionMessage> self, Reason reason) throws Exception {
     if (isSignedIn()) {
-      interruption = self.sendAfter(LONGEST_INTERRUPTION, new Local.Stranded());
+      interruption = self.sendAfter(Disconnections.LONGEST_INTERRUPTION, new Local.Stranded());
     }
     interrupt(reason);
   }
@@ -392,7 +387,7 @@ public final class Session extends Trust
 
   private void say(Context<SessionMessage> self, Request.Say say) throws Exception {
     long tag = say.tag();
-    if (!isSignedIn() || !Chat.isName(say.room()) || !takesPosts(say.room())) {
+    if (!isSignedIn() || !Naming.isName(say.room()) || !takesPosts(say.room())) {
       if (admitsMember(self, tag, say.room())) {
         refuse(tag, Refusal.UNAVAILABLE);
       }
@@ -485,7 +480,7 @@ public final class Session extends Trust
       throws Exception {
     if (changes(self).has(room)) {
       self.postpone();
-    } else if (join && !Chat.fitsAPath(room)) {
+    } else if (join && !Naming.fitsAPath(room)) {
       refuse(tag, Refusal.BAD_NAME);
     } else if (admits(tag, room)) {
       changes(self).begin(tag, room, join);
@@ -577,7 +572,7 @@ public final class Session extends Trust
 
   /** Whether a request may go ahead. If not, it has been refused. */
   private boolean admits(long tag, String room) throws Exception {
-    if (isSignedIn() && Chat.isName(room)) {
+    if (isSignedIn() && Naming.isName(room)) {
       return true;
     }
     refuse(tag, isSignedIn() ? Refusal.BAD_NAME : Refusal.UNAVAILABLE);

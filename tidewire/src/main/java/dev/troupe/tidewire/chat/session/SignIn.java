@@ -2,7 +2,6 @@ package dev.troupe.tidewire.chat.session;
 
 import dev.troupe.process.Context;
 import dev.troupe.process.Timer;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Client;
 import dev.troupe.tidewire.chat.SessionMessage;
 import java.time.Duration;
@@ -25,12 +24,12 @@ public final class SignIn {
   /** The session's timer for looking how things stand. */
   public record Look(Duration waited) implements SessionMessage.Internal {}
 
-  private final Chat chat;
+  private final ChatParts chat;
   private final Client client;
   private final long began;
   private Timer timer;
 
-  SignIn(Context<SessionMessage> self, Chat chat, Client client) {
+  SignIn(Context<SessionMessage> self, ChatParts chat, Client client) {
     this.chat = chat;
     this.client = client;
     began = chat.nanoTime();

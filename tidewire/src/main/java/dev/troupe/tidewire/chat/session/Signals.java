@@ -74,14 +74,14 @@ public final class Signals {
   }
 
   private final Context<SessionMessage> self;
-  private final Chat chat;
+  private final ChatParts chat;
   private final Client client;
   private final Predicate<String> isOpen;
   private final Map<String, Listening> rooms = HashMap.newHashMap(1);
   private int checking;
 
   /** {@code isOpen} says whether a room is live, and the user surely still in it. */
-  Signals(Context<SessionMessage> self, Chat chat, Client client, Predicate<String> isOpen) {
+  Signals(Context<SessionMessage> self, ChatParts chat, Client client, Predicate<String> isOpen) {
     this.self = self;
     this.chat = chat;
     this.client = client;
@@ -124,7 +124,7 @@ public final class Signals {
       client.onNotice(new Refused(tag, Refusal.FORBIDDEN));
     } else {
       self.onComplete(
-          chat.backend().signal(request.room(), client.user(), request.data()),
+          chat.signal(request.room(), client.user(), request.data()),
           receipt -> {
             Answer answer = Room.answer(tag, receipt);
             client.onNotice(answer instanceof Notice.Accepted ? new Done(tag) : answer);

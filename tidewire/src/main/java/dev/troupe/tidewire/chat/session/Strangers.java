@@ -1,12 +1,12 @@
 package dev.troupe.tidewire.chat.session;
 
 import dev.troupe.process.Context;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Client;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.SessionMessage;
 import dev.troupe.tidewire.chat.forwarder.ForwarderMessage;
+import dev.troupe.tidewire.chat.member.ChangeQueue;
 import dev.troupe.tidewire.stays.Stays;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -25,12 +25,12 @@ public final class Strangers {
   private record Waiting(long tag, String room, long since) {}
 
   private final Context<SessionMessage> self;
-  private final Chat chat;
+  private final ChatParts chat;
   private final Client client;
   private final Queue<Waiting> waiting = new ArrayDeque<>(1);
   private boolean isTimed;
 
-  Strangers(Context<SessionMessage> self, Chat chat, Client client) {
+  Strangers(Context<SessionMessage> self, ChatParts chat, Client client) {
     this.self = self;
     this.chat = chat;
     this.client = client;
@@ -69,7 +69,7 @@ public final class Strangers {
   }
 
   private long timeLeft(Waiting request) {
-    return request.since() + Change.ANSWER_WITHIN.toNanos() - chat.nanoTime();
+    return request.since() + ChangeQueue.ANSWER_WITHIN.toNanos() - chat.nanoTime();
   }
 
   private void refuse(Waiting request, Refusal why) throws Exception {

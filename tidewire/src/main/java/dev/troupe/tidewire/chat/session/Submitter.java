@@ -1,7 +1,6 @@
 package dev.troupe.tidewire.chat.session;
 
 import dev.troupe.process.Context;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.tidewire.chat.Post;
@@ -70,7 +69,7 @@ public final class Submitter {
   private record Paced(Request.Say say, long since) {}
 
   private final Context<SessionMessage> self;
-  private final Chat chat;
+  private final ChatParts chat;
   private final WatchedClient client;
   private final Reader<Post> reader;
   private final Queue<Paced> waiting = new ArrayDeque<>(0);
@@ -83,7 +82,7 @@ public final class Submitter {
 
   Submitter(
       Context<SessionMessage> self,
-      Chat chat,
+      ChatParts chat,
       WatchedClient client,
       Reader<Post> reader,
       int receiptsByMail) {
@@ -106,7 +105,8 @@ public final class Submitter {
   }
 
   /** The session gets a {@link Session.Local.Receipted}. */
-  static void submitByMail(Context<SessionMessage> self, Chat chat, Post post, Request.Say say) {
+  static void submitByMail(
+      Context<SessionMessage> self, ChatParts chat, Post post, Request.Say say) {
     long tag = say.tag();
     chat.rooms()
         .get(say.room())

@@ -1,6 +1,5 @@
 package dev.troupe.tidewire.chat.session;
 
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.forwarder.Heard;
 import dev.troupe.tidewire.lease.Lease;
 import dev.troupe.tidewire.stays.Stays;
@@ -18,7 +17,7 @@ abstract class Trust {
   /** So long do the queues take to drain that a cut has filled. */
   private static final long LATELY = Duration.ofSeconds(5).toNanos();
 
-  final Chat chat;
+  final ChatParts chat;
 
   /** When the read began that the copy goes back to. */
   private long readAt;
@@ -29,7 +28,7 @@ abstract class Trust {
   private int version;
   private byte part;
 
-  Trust(Chat chat) {
+  Trust(ChatParts chat) {
     this.chat = chat;
   }
 

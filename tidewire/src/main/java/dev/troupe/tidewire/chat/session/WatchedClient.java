@@ -2,7 +2,6 @@ package dev.troupe.tidewire.chat.session;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Client;
 import dev.troupe.tidewire.chat.Cursor;
 import dev.troupe.tidewire.chat.Notice;
@@ -53,12 +52,12 @@ final class WatchedClient extends AtomicInteger implements Client {
   }
 
   private final Client client;
-  private final Chat chat;
+  private final ChatParts chat;
 
   /** Most clients never have one. */
   private @Nullable Delays delays;
 
-  WatchedClient(Client client, Chat chat) {
+  WatchedClient(Client client, ChatParts chat) {
     this.client = client;
     this.chat = chat;
   }

@@ -5,6 +5,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.state.Subscription;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Client;
+import dev.troupe.tidewire.chat.Naming;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.SessionMessage;
@@ -22,19 +23,19 @@ public final class Watches {
   /** It has no subscription while the hook is being asked. */
   private record Watch(int number, @Nullable Subscription subscription, int sessions) {}
 
-  private final Chat chat;
+  private final ChatParts chat;
   private final Map<String, Watch> watches = HashMap.newHashMap(1);
   private int made;
   private int subscribed;
 
-  Watches(Chat chat) {
+  Watches(ChatParts chat) {
     this.chat = chat;
   }
 
   void add(Context<SessionMessage> self, String user, Client client) {
     boolean isRenewal = watches.get(user) instanceof Watch old && old.subscription() != null;
     remove(user);
-    if (Chat.isName(user) && watches.size() < Chat.MAX_WATCHED) {
+    if (Naming.isName(user) && watches.size() < Chat.MAX_WATCHED) {
       var asked = new Watch(++made, null, 0);
       watches.put(user, asked);
       self.onComplete(
@@ -64,7 +65,8 @@ public final class Watches {
     Subscription subscription;
     try {
       subscription =
-          chat.presenceOf(user)
+          chat.witnesses()
+              .presenceOf(user)
               .subscribe(
                   session,
                   news -> new Changed(user, number, news.joined().size() - news.left().size()));

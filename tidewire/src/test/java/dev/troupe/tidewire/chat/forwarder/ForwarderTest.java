@@ -143,10 +143,10 @@ class ForwarderTest {
   void aChangeThatCannotBeReadInterruptsUntilItCan() {
     var ada = new Person(chat, "ada");
     home.writeUnheard(new Effect.Out(ROOM, home.post("last"), true));
-    Stays latest = chat.memberships().read("ada").join();
+    Stays latest = chat.parts().memberships().read("ada").join();
     home.readsEnd = new CompletableFuture<>();
 
-    chat.forwarders().onChange(new Revision("ada", latest.era(), latest.version(), null));
+    chat.parts().forwarders().onChange(new Revision("ada", latest.era(), latest.version(), null));
 
     assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Interrupted(Reason.TIMEOUT));
     home.readsEnd.complete(true);
@@ -156,7 +156,10 @@ class ForwarderTest {
 
   private Pid<SessionMessage> open(long since, CompletableFuture<SessionMessage> first) {
     Pid<SessionMessage> session = home.node.spawn((_, message) -> first.complete(message));
-    chat.forwarders().start("ada").send(new ForwarderMessage.Open(session, Set.of(), since));
+    chat.parts()
+        .forwarders()
+        .start("ada")
+        .send(new ForwarderMessage.Open(session, Set.of(), since));
     return session;
   }
 }

@@ -116,7 +116,7 @@ class MemberListsTest {
 
     assertThat(chat.whenMembersAreListed()).succeedsWithin(PATIENCE.multipliedBy(2));
     assertThat(most.get()).isBetween(1, 8);
-    assertThat(rooms).allMatch(it -> chat.memberLists().of(it).contains("ada").join());
+    assertThat(rooms).allMatch(it -> chat.parts().memberLists().of(it).contains("ada").join());
   }
 
   @Test

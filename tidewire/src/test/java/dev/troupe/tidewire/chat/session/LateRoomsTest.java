@@ -114,11 +114,13 @@ class LateRoomsTest {
     home.readsEnd = new CompletableFuture<>();
     var first = new CompletableFuture<SessionMessage>();
     Pid<SessionMessage> session = node.spawn((_, message) -> first.complete(message));
-    Pid<ForwarderMessage> forwarder = chat.forwarders().start("ada");
+    Pid<ForwarderMessage> forwarder = chat.parts().forwarders().start("ada");
 
     forwarder.send(new ForwarderMessage.Open(session, Set.of(ROOM), node.nanoTime()));
 
-    await().atMost(PATIENCE).until(() -> chat.rooms().get(ROOM).subscribers(1).join().total() > 0);
+    await()
+        .atMost(PATIENCE)
+        .until(() -> chat.parts().rooms().get(ROOM).subscribers(1).join().total() > 0);
     forwarder.send(new FromUser.Forwarded(new Event.Suspended<>(ROOM, Reason.NO_CONNECTION)));
     assertThat(first).succeedsWithin(PATIENCE).isInstanceOf(FromUser.Forwarded.class);
   }
@@ -138,11 +140,13 @@ class LateRoomsTest {
   void aCheckThatHasWaitedForItsLeaseGivesWayToLiveWork() {
     var listCameAs = new CompletableFuture<WorkClass>();
     Pid<SessionMessage> session = node.spawn((_, _) -> listCameAs.complete(WorkClass.current()));
-    Pid<ForwarderMessage> forwarder = chat.forwarders().start("ada");
+    Pid<ForwarderMessage> forwarder = chat.parts().forwarders().start("ada");
     leasesRunOut = true;
 
     forwarder.send(new ForwarderMessage.Open(session, Set.of(ROOM), node.nanoTime()));
-    await().atMost(PATIENCE).until(() -> chat.rooms().get(ROOM).subscribers(1).join().total() > 0);
+    await()
+        .atMost(PATIENCE)
+        .until(() -> chat.parts().rooms().get(ROOM).subscribers(1).join().total() > 0);
     leasesRunOut = false;
 
     assertThat(listCameAs).succeedsWithin(PATIENCE).isEqualTo(WorkClass.RECOVERY);
@@ -163,8 +167,11 @@ class LateRoomsTest {
 
   private void hearOfAnUnknownChange() {
     home.writeUnheard(new Effect.In(ROOM, Stay.LONG_AGO));
-    Stays copy = Objects.requireNonNull(chat.forwarders().copyOf("ada")).stays();
-    chat.leases().spread(List.of(new Revision("ada", copy.era(), copy.version() + 1, null))).join();
+    Stays copy = Objects.requireNonNull(chat.parts().forwarders().copyOf("ada")).stays();
+    chat.parts()
+        .leases()
+        .spread(List.of(new Revision("ada", copy.era(), copy.version() + 1, null)))
+        .join();
   }
 
   private void post(String text) {

@@ -73,7 +73,7 @@ class WatchBudgetTest {
   private void othersWatch(int count) {
     var never = new CompletableFuture<Void>();
     for (int i = 0; i < count; i++) {
-      chat.watchBudget().countUntil(never);
+      chat.parts().watchBudget().countUntil(never);
     }
   }
 

@@ -1,0 +1,67 @@
+package dev.troupe.tidewire.chat.member;
+
+import dev.troupe.node.Node;
+import dev.troupe.tidewire.chat.Naming;
+import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.chat.presence.Disconnections;
+import dev.troupe.tidewire.chat.room.Room;
+import dev.troupe.tidewire.membership.Memberships;
+import dev.troupe.tidewire.stays.Version;
+import dev.troupe.topics.EntityTopics;
+import dev.troupe.topics.Position;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** What the changes of memberships on one node share, and how the deployment begins one. */
+public record Enrolments(
+    Node node,
+    Memberships memberships,
+    EntityTopics<Room.Command, Post> rooms,
+    ChangeQueue queue,
+    Disconnections disconnections) {
+  private static final Duration TO_FIND_THE_END = Duration.ofSeconds(1);
+
+  /** For a caller who shows by the result whether it still waits. */
+  public CompletableFuture<Void> change(
+      String user, String room, Enrolment.Kind kind, Duration patience) {
+    CompletableFuture<Version> change =
+        change(user, room, kind, new Enrolment.Sender.Waiting(), patience);
+    var done = new CompletableFuture<Void>();
+    var _ =
+        change.whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                done.complete(null);
+              } else {
+                done.completeExceptionally(failure);
+              }
+            });
+    var _ = done.whenComplete((_, _) -> change.cancel(false));
+    return done;
+  }
+
+  public CompletableFuture<Version> change(
+      String user, String room, Enrolment.Kind kind, Enrolment.Sender sender, Duration patience) {
+    if (kind == Enrolment.Kind.LEAVE) {
+      Naming.checkNames(user, room);
+    } else {
+      Naming.checkNewNames(user, room);
+    }
+    var done = new CompletableFuture<Version>();
+    node.spawn(new Enrolment(this, user, room, kind, sender, done));
+    return done.orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** The room's head. It fails soon if the room may be out of reach, and is not only slow. */
+  public CompletableFuture<Position> findEnd(String room) {
+    CompletableFuture<Position> head = rooms.get(room).head();
+    return head.copy()
+        .orTimeout(TO_FIND_THE_END.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionallyCompose(
+            failure ->
+                disconnections.hasANodeFallenSilent()
+                    ? CompletableFuture.failedFuture(failure)
+                    : head);
+  }
+}

@@ -1,0 +1,99 @@
+package dev.troupe.tidewire.chat.session;
+
+import dev.troupe.node.Node;
+import dev.troupe.tidewire.chat.Hooks;
+import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.chat.forwarder.Blockages;
+import dev.troupe.tidewire.chat.forwarder.Forwarders;
+import dev.troupe.tidewire.chat.forwarder.SignInQueue;
+import dev.troupe.tidewire.chat.member.Enrolments;
+import dev.troupe.tidewire.chat.member.MemberLists;
+import dev.troupe.tidewire.chat.presence.Attendance;
+import dev.troupe.tidewire.chat.presence.Disconnections;
+import dev.troupe.tidewire.chat.presence.Witnesses;
+import dev.troupe.tidewire.chat.room.Corrections;
+import dev.troupe.tidewire.chat.room.Room;
+import dev.troupe.tidewire.conversation.Conversations;
+import dev.troupe.tidewire.conversation.ReadMarks;
+import dev.troupe.tidewire.lease.Leases;
+import dev.troupe.tidewire.membership.Memberships;
+import dev.troupe.topics.EntityTopics;
+import dev.troupe.topics.History;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Topics;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of one node's chat, which all its sessions share. */
+public record ChatParts(
+    Node node,
+    Hooks hooks,
+    boolean keepsPosts,
+    EntityTopics<Room.Command, Post> rooms,
+    Corrections corrections,
+    Topics<Signals.Signal> signals,
+    Memberships memberships,
+    Enrolments enrolments,
+    MemberLists memberLists,
+    Forwarders forwarders,
+    SignInQueue signIns,
+    Blockages blockages,
+    Attendance attendance,
+    Witnesses witnesses,
+    Disconnections disconnections,
+    ReadMarks readMarks,
+    Receipts receipts,
+    Conversations<Post> conversations,
+    WaitingPages waitingPages,
+    WatchBudget watchBudget) {
+
+  public long nanoTime() {
+    return node.nanoTime();
+  }
+
+  /** Sends a signal without asking the hooks. */
+  public CompletableFuture<Receipt> signal(String room, String author, String data) {
+    return signals.get(room).publish(new Signals.Signal(author, data));
+  }
+
+  /** A page of a room's earlier posts as they now stand. */
+  public CompletableFuture<History<Post>> history(
+      String room, @Nullable Position before, int count, @Nullable Position joinedAt) {
+    return Scrollback.standing(
+        (until, events) -> events(room, until, events, joinedAt), before, count);
+  }
+
+  /** The same with the notices. */
+  CompletableFuture<History<Post>> events(
+      String room, @Nullable Position before, int count, @Nullable Position joinedAt) {
+    return rooms
+        .get(room)
+        .history(before, count, joinedAt)
+        .exceptionallyCompose(Scrollback::lostIfWithheld);
+  }
+
+  boolean isOverloaded() {
+    return node.admission().isShedding();
+  }
+
+  boolean reachesMostNodes() {
+    return 2 * nodesInReach() > nodes();
+  }
+
+  boolean reachesAllNodes() {
+    return nodesInReach() >= nodes();
+  }
+
+  private int nodesInReach() {
+    return 1 + node.cluster().reachable().size();
+  }
+
+  private int nodes() {
+    return node.cluster().view().map(view -> view.members().size()).orElse(1);
+  }
+
+  public Leases leases() {
+    return memberships.leases();
+  }
+}
