@@ -6,7 +6,8 @@ and the code that lost is in [experiments/](../experiments/README.md).
 
 [Bugs](bugs/README.md) have a page each, too.
 
-**Processes**
+## Processes
+
 - [Running processes](running-processes.md): as cheap as an object, yet free to block or spin.
 - [Handlers that compute for long](busy-handlers.md), and a node that cannot go on.
 - [Classes of work](classes-of-work.md): how recovery gives way, and what else bystanders waited for.
@@ -18,18 +19,21 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Supervising many children](supervising-many-children.md): why there are two types of supervisor.
 - [Counting a lost node once](counting-a-lost-node-once.md): how a supervisor tells many deaths of one cause from a loop.
 
-**Topics**
+## Topics
+
 - [Topics](topics.md): one way to fall behind, where a relay runs, and the log.
 - [Checking topics](checking-topics.md): what may excuse a gap, and what the planted bugs showed.
 
-**Between nodes**
+## Between nodes
+
 - [A codec derived from records](a-codec-derived-from-records.md): versions without annotations.
 - [One connection for a pair](one-connection-for-a-pair.md): how pings, messages and repair share it.
 - [Flushing a stream](flushing-a-stream.md): latency against CPU.
 - [Decoding off the network's thread](decoding-off-the-network-thread.md): why no message can delay a ping.
 - [Watches across nodes](watches-across-nodes.md): links, monitors, a mass death, and back-pressure.
 
-**Membership**
+## Membership
+
 - [One history of views](one-history-of-views.md): consensus when any disk may be old.
 - [Founding a cluster once](founding-a-cluster-once.md): why empty disks never make a second one.
 - [Rolling upgrades](rolling-upgrades.md): a version in the view, which an operator raises.
@@ -38,7 +42,8 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Moving seats](moving-seats.md): changing a group without losing its majority.
 - [Replacing a dead seat](replacing-a-dead-seat.md): it stops voting first, and stays only for its data.
 
-**Names**
+## Names
+
 - [One holder for a name](one-holder-for-a-name.md): what the model and the stories found, and random faults did not.
 - [Who held a name last](who-held-a-name-last.md): signed grants, and a name that is held without a process.
 - [Bringing processes back](bringing-processes-back.md) when their node dies.
@@ -54,7 +59,8 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Resting after too many crashes](resting-after-too-many-crashes.md): why a kept process is not given up for good.
 - [Keeping a process stopped](keeping-a-process-stopped.md): ordering what is late instead of clearing it away.
 
-**Saved state**
+## Saved state
+
 - [Durable topics](durable-topics.md): one topic with a queue in front, history, and an exporter that runs at the owners.
 - [Durable posts at speed](durable-posts-at-speed.md): gathering, a pipelined store, cheap openings, leaves with a position, and heads that go.
 - [One log for each name](one-log-for-each-name.md): no leader, no trusted disk, and four of five after a power cut.
@@ -70,7 +76,8 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Waiting once for a round](waiting-once-for-a-round.md): fewer threads and packets for a commit, and a home that is late.
 - [Reminders](reminders.md): they lie in the head, and any seat has the process started.
 
-**Shared state**
+## Shared state
+
 - [Storing shared state](storing-shared-state.md): a row for each writer, and removals that leave nothing.
 - [Repairing replicas](repairing-replicas.md): one round trip, and the wrong answers that the simulator found.
 - [The horizon](the-horizon.md): when a disk ceases to matter, and what can be forgotten then.
@@ -97,12 +104,14 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Keeping fields that an old version does not know](keeping-unknown-fields.md): copy them where their place is certain, and refuse otherwise.
 - [Resetting counters](resetting-counters.md): how a reset undoes exactly what it has observed, with a bounded number of rows.
 
-**Operating**
+## Operating
+
 - [Operating a cluster](operating-a-cluster.md): looking at a busy node, and what a rolling restart costs.
 - [Bearing floods of strangers](floods-of-strangers.md): a fixed share of sockets, memory and CPU.
 - [Telling stalls apart](telling-stalls-apart.md): the locks that we suspected, and a watch that names the cause.
 
-**Tidewire**
+## Tidewire
+
 - [Clients that misbehave](clients-that-misbehave.md): those that do not read, or send too much.
 - [The chat as a product](the-chat-as-a-product.md): tokens, signals, the server API and the JavaScript client.
 - [Through real sockets](through-real-sockets.md): the benchmark with real clients, the gateway's write path, and what still separates it from NATS.
@@ -130,7 +139,8 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Topics at full size](topics-at-full-size.md): what the first large runs showed, and why recovery was slower than before.
 - [What a fault costs a topic's readers](topics-after-a-fault.md): a new epoch without a fetch, classes of work, and a busy room that never caught up.
 
-**Speed**
+## Speed
+
 - [The baseline](the-baseline.md): the figures before any tuning.
 - [Where a message spends its time](where-a-message-spends-its-time.md): cache misses and wake-ups.
 - [Scheduling the main job](scheduling-the-main-job.md): letters that skip the mailbox, and receivers that doze.
@@ -144,7 +154,8 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Refusing at the door](refusing-at-the-door.md): what a probe must see, how low to aim, and when to come back.
 - [One deadline for a reader](one-deadline-for-a-reader.md): waits that added up.
 
-**Checking**
+## Checking
+
 - [The field's words, and one of each thing](the-fields-words.md): old and new names of classes, merged copies, and timeouts that must fit.
 - [Modules and fixtures](modules-and-fixtures.md): Tidewire in three parts, `process.spi`, and the cycle that is left.
 - [Simulating the cluster](simulating-the-cluster.md): where to cut between real and simulated.
@@ -175,6 +186,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Auditing clients, not sessions](auditing-clients.md): where a killed node's clients keep their positions, and what may excuse trouble.
 - [Trying it as a stranger](trying-it-as-a-stranger.md): keeping the documents true, and a cluster that could not run as modules.
 - [Rewriting the manual](rewriting-the-manual.md): what was left out, and where the edge cases are now.
+- [Shortening the manual](shortening-the-manual.md): from 30,100 words to under 25,000, and [what it leaves out](edge-cases/0.1.0.md).
 - [Twenty questions to the manual](twenty-questions-to-the-manual.md): what a first reading could answer, and what following it showed.
 - [The last figures](the-last-figures.md): the main job beside its last version, and where every target stands.
 - [The gate with durable posts](the-gate-with-durable-posts.md): every run on the way out of the collapses.
@@ -182,7 +194,8 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [The gate with a death as a move](the-gate-with-a-death-as-a-move.md): the newest runs, with the peers and the shapes.
 - Past runs of [the benchmark](past-benchmark-runs.md), of [the fault checks](past-fault-runs.md), and [on many machines](runs-on-many-machines.md).
 
-**After `3cbd999b`**
+## After `3cbd999b`
+
 - [No quorum shrinks by itself](no-quorum-shrinks-by-itself.md).
 - [Who may delete](who-may-delete.md).
 - [Keys that last](keys-that-last.md).

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** Keeps the Markdown pages from going stale. */
 class DocumentsTest {
+  private static final Path README = Repository.ROOT.resolve("README.md");
   private static final Pattern JAVA_BLOCK = Pattern.compile("(?ms)^```java\n(.*?)^```");
   private static final Pattern LINK = Pattern.compile("]\\((?!https?:|#)([^)#\\s]+)[^)]*\\)");
   private static final Pattern SECTION_LINK = Pattern.compile("]\\(((?:[^):#]+\\.md)?#[^)]+)\\)");
@@ -87,14 +88,27 @@ class DocumentsTest {
 
   @Test
   void everyMarkedBugIsAKnownIssue() {
-    String issues = Repository.read(Repository.ROOT.resolve("README.md"));
+    String issues =
+        Repository.read(README) + Repository.read(Repository.ROOT.resolve("docs/known-issues.md"));
 
     assertThat(Stream.of("Test.java", "Test.kt").flatMap(end -> Repository.files(end).stream()))
         .filteredOn(test -> !test.startsWith(Repository.ROOT.resolve("knownbugs")))
         .flatMap(test -> find(KNOWN_BUG, test))
         .filteredOn(id -> !issues.contains("[" + id + "]"))
-        .as("marked bugs that the README lacks")
+        .as("marked bugs that the known issues lack")
         .isEmpty();
+  }
+
+  /** Words are counted as {@code wc -w} does. */
+  @Test
+  void theManualIsShort() {
+    int words =
+        Repository.files(".md").stream()
+            .filter(page -> page.equals(README) || page.startsWith(Repository.ROOT.resolve("docs")))
+            .mapToInt(page -> Repository.read(page).strip().split("\\s+").length)
+            .sum();
+
+    assertThat(words).as("words in the README and docs/").isPositive().isLessThanOrEqualTo(25_000);
   }
 
   private static boolean leadsToAHeading(Path page, String link) {

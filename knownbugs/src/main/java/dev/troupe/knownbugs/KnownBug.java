@@ -7,7 +7,7 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a test that is expected to fail, because it shows one of the README's known issues.
+ * Marks a test that is expected to fail, because it shows one of the known issues.
  *
  * <p>The test still runs. Its failure is reported as a skip, and if it passes, the build fails and
  * says to remove the mark. {@code -Dtroupe.knownBugs=skip}, or {@code TROUPE_KNOWN_BUGS=skip} in

@@ -23,6 +23,13 @@ import java.util.concurrent.CompletableFuture;
  * Reason#NAME_LOST}. Its successor then starts with either the old state or the new one, and that
  * choice stands.
  *
+ * <p>{@code onStart} and {@code onStop} may save too. A blocking {@code receive} writes nothing,
+ * except in a script, which has no handlers. A later throw does not undo a save that the handler
+ * has joined.
+ *
+ * <p>Loading costs two round trips and two syncs. When many processes start at once they take turns
+ * at it, and a start fails only if too few of its replicas have worked on it for 5 s.
+ *
  * @param <S> any type that a message may have
  */
 public interface Saved<S> {
@@ -79,6 +86,9 @@ public interface Saved<S> {
    *
    * <p>It is saved together with whatever else the handler saves. It goes with the save of the
    * handler that gets it, so what that saves counts once. If that throws, it comes again.
+   *
+   * <p>After a throw it comes again in 5 s. For a process that is not running it is about a second
+   * late, or up to 8 s while a node is down.
    *
    * @param self the process's own context, which fixes the type of the message
    * @param message of a type that is registered with the node

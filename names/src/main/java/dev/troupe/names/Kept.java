@@ -22,6 +22,15 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>It may be passivated, that is, stopped until its next use, by calling {@code stop()} in {@code
  * onIdle} or with {@link KeepAliveOptions#withIdleTimeout}. Neither loses a message sent by name.
+ *
+ * <p>Its watchers are told of an orderly end of its own, and the reply of {@code stopAndReply}
+ * leaves, only once three disks have that end. If that takes over 3.5 s, they get {@code
+ * NAME_LOST}. If its node has begun to close, they get {@code SHUTDOWN}, and so does {@code
+ * onStop}. In both cases the reply is not sent, and it may run again.
+ *
+ * <p>Its messages by name never overtake those of its earlier runs, and the monitors of a former
+ * run fire within 5 s of its successor's start. One that always has a callback outstanding, as in a
+ * long poll, uses up its whole stop timeout at each move.
  */
 public interface Kept<M> extends Named<M> {
   /**

@@ -21,6 +21,10 @@ import java.util.concurrent.CompletableFuture;
  * fires when a later send by this name is dropped, if that came from the monitoring process or from
  * a plain thread of its node. So whoever monitors a name hears of every loss of what it sends
  * there, until the holder {@linkplain Name#unregister unregisters} and another takes the name.
+ *
+ * <p>A monitor covers only what its own node sends afterwards. A message that is itself a
+ * collection, an {@code Optional} or a generic record is refused, since its type arguments could
+ * not be checked. A call whose request is nothing but its pid fails at such a reply.
  */
 public interface Named<M> extends Recipient<M> {
   /**

@@ -83,7 +83,12 @@ public interface Context<M> extends Spawner {
   /** Sends an exit signal. It needs no link and removes none. */
   void exit(Pid<?> target, Reason reason);
 
-  /** Ends a process at once with {@link Reason#KILLED}, even if it is busy or traps exits. */
+  /**
+   * Ends a process at once with {@link Reason#KILLED}, even if it is busy or traps exits.
+   *
+   * <p>What it has already sent arrives before its {@code Down}. So that, and the release of its
+   * names, wait for its open look-ups: a round trip, or up to 3.5 s in a fault.
+   */
   void kill(Pid<?> target);
 
   /** Sends this process a message after a delay. */

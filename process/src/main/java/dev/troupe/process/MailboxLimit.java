@@ -6,6 +6,9 @@ package dev.troupe.process;
  * Reason#MAILBOX_OVERFLOW}. Messages that have waited for a cluster-wide name to be looked up, and
  * then arrive in one burst, may pass the bounds by up to 128 MiB.
  *
+ * <p>Signals never count against a mailbox. Sizes are estimates, and a large message that many
+ * mailboxes share counts once towards the node's bound.
+ *
  * @param messages the bound on their number
  * @param bytes the bound on their estimated size on the heap
  */

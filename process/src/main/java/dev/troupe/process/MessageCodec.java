@@ -11,6 +11,8 @@ import java.io.IOException;
  *
  * <p><b>A codec vouches that its values never change.</b> Processes on one node share them, and
  * nothing looks inside.
+ *
+ * <p>If equal values do not encode to equal bytes, a class that is stored needs an {@code equals}.
  */
 public interface MessageCodec<T> {
   /** The class or interface whose values this takes, with those of its subclasses. */

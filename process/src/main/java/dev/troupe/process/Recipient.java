@@ -23,6 +23,10 @@ public interface Recipient<M> {
    * Sends, unless the receiver is past its mailbox's high mark or the way to its node is congested.
    * Nor does it send to a local mailbox what would not fit. Returns whether it was sent. It may
    * wait a round trip to learn that from another node.
+   *
+   * <p>It works across nodes too, if the mailbox has room for four messages from each sending node.
+   * A plain {@code send} waits only when all mailboxes of the node are full, or when its sender is
+   * filling a congested connection.
    */
   default boolean offer(M message) {
     return offer(message, Duration.ZERO);

@@ -4,6 +4,9 @@ package dev.troupe.state;
  * The sum of all that was added on any node. A subscriber is told each new sum. The sum is exact:
  * while no {@code long} holds it, reads fail and subscriptions end with {@link
  * ArithmeticException}.
+ *
+ * <p>It never wraps. Reads throw {@link ArithmeticException} while its sum does not fit a {@code
+ * long}.
  */
 public interface SharedCounter extends Shared<Long, Long> {
   /**

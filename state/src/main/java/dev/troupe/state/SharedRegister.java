@@ -15,6 +15,9 @@ public interface SharedRegister<T> extends Shared<Set<T>, Set<T>> {
    * does not know. Those are kept, at the same place in the new value. Where there is no such
    * place, or a value has a constant that this version lacks, the write is refused with {@link
    * WriteOutcome.Why#UNKNOWN_PARTS}.
+   *
+   * <p>It is refused as {@code UNAVAILABLE} if such fields may have been cleared out of its reach:
+   * while no home answers, or while a home and two more nodes are away.
    */
   Write set(T value);
 

@@ -17,6 +17,11 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>A process passes a returned future to {@link dev.troupe.process.Context#onComplete}. A read
  * fails with {@link StateUnavailableException} or {@link WrongTypeException}.
+ *
+ * <p>A key keeps its type until it is {@link #delete deleted}. If a collection holds a type that is
+ * not registered, its reads fail and its writes are refused. If it mixes two versions of a record,
+ * it cannot be read in pages, nor can such an entry be subscribed to by itself. A node may have at
+ * least a million subscriptions.
  */
 public interface State {
   /** The most that a key may take, in UTF-8. */
@@ -83,7 +88,12 @@ public interface State {
   /** Removes what {@code key} holds, whatever its type. A concurrent write stays. */
   Write delete(String key);
 
-  /** The first keys that start with {@code prefix} and hold something, in order of their UTF-8. */
+  /**
+   * The first keys that start with {@code prefix} and hold something, in order of their UTF-8.
+   *
+   * <p>This scans every key in memory, which briefly holds up writes. Do not call it for each
+   * request.
+   */
   default CompletableFuture<Page<String>> keys(String prefix, int limit) {
     return keys(prefix, "", limit);
   }

@@ -14,6 +14,13 @@ import java.util.concurrent.CompletableFuture;
  * effect after a later one that was acknowledged, whatever its own outcome was. A write is a kept
  * process's if it is made in one of its handlers, and it can be retried only until that run ends.
  * For a write on a former member's disk, this holds until an operator gives that node up.
+ *
+ * <p>That order does not hold for writes in the stages of a future, and a late increment still
+ * counts. When a kept process writes a record or an enum, the write is first noted beside its saved
+ * state. That costs one more sync, and needs a majority of its replica group.
+ *
+ * <p>A removal undoes only the adds that it can see, so it first asks every reachable home. It is
+ * refused if one has not answered after 4 s.
  */
 public abstract class Write extends CompletableFuture<WriteOutcome.Acknowledged> {
   /** Only the runtime makes writes. */

@@ -6,6 +6,14 @@ import java.util.Objects;
 /**
  * How a kind of {@linkplain PubSub#durableTopics durable topic} keeps its messages on disk.
  *
+ * <p>A changed age or size holds for all topics of the kind, also those that nobody uses. While the
+ * nodes differ, the larger one holds. That includes a node that is away, even once it has been
+ * removed for its silence. Its limit ends when it is drained or declared {@code down}, or when the
+ * limit is lowered after its removal so that all members that declare the kind have one value.
+ *
+ * <p>Age is judged by the clocks of most nodes, and nothing is deleted while most are out of reach.
+ * A message with a retry key is kept for at least 135 s, and so are the messages after it.
+ *
  * @param age after which a message is deleted
  * @param bytes for each topic. Beyond that its oldest messages are deleted.
  * @param numbering where a new topic's offsets begin. After a restore they go on from there or from

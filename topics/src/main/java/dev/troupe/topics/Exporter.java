@@ -3,7 +3,13 @@ package dev.troupe.topics;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Copies the messages of a kind of durable topic elsewhere; see {@link TopicKind#export}. */
+/**
+ * Copies the messages of a kind of durable topic elsewhere; see {@link TopicKind#export}.
+ *
+ * <p>A call that has not returned for 30 s is reported by {@code bin/troupe status}. Messages cease
+ * to be kept for the export a minute after the last node with an exporter has restarted without
+ * one.
+ */
 @FunctionalInterface
 public interface Exporter<E> {
   /**

@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a list of durable topics shows of one; see {@link Subscribable#summary}.
  *
+ * <p>Its count includes messages that a restore from copies of different ages has lost between two
+ * others.
+ *
  * @param last its newest message, or null if that has expired, is from before the reader's limit,
  *     or cannot be decoded by this node
  * @param unread how many of the messages that it keeps come after the reader's position. Beyond
