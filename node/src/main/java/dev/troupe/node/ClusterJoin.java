@@ -100,6 +100,10 @@ final class ClusterJoin {
     return Optional.ofNullable(view);
   }
 
+  CompletableFuture<Void> whenReady() {
+    return ready;
+  }
+
   boolean isReady() {
     return ready.isDone() && !lifetime.isEnding();
   }

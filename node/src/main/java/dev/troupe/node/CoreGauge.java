@@ -1,6 +1,7 @@
 package dev.troupe.node;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.troupe.node.health.Examination;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -21,15 +22,14 @@ final class CoreGauge {
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private Reading last = read();
 
-  /**
-   * From 0 to 1, since the last call. Some kernels count stolen time as used, so it is taken off.
-   */
-  double shareUsed() {
+  /** Since the last call. Some kernels count stolen time as used, so it is taken off. */
+  Examination.Cores measure() {
     Reading before = last;
     last = read();
     double used = (double) (last.used - before.used) / Math.max(1, cores * (last.at - before.at));
-    long stolen = last.stolenTicks - before.stolenTicks;
-    return used * (1 - (double) stolen / Math.max(1, last.ticks - before.ticks));
+    double stolen =
+        (double) (last.stolenTicks - before.stolenTicks) / Math.max(1, last.ticks - before.ticks);
+    return new Examination.Cores(used * (1 - stolen), stolen);
   }
 
   private Reading read() {

@@ -24,7 +24,7 @@ record Machine(
     BooleanSupplier catchingUp,
     @Nullable Transport transport,
     Supplier<Duration> waits,
-    CoreGauge cores)
+    CoreGauge gauge)
     implements Examination {
   @Override
   public CompletableFuture<Duration> timeSync() {
@@ -55,8 +55,8 @@ record Machine(
   }
 
   @Override
-  public double shareOfCoresUsed() {
-    return cores.shareUsed();
+  public Cores cores() {
+    return gauge.measure();
   }
 
   @Override

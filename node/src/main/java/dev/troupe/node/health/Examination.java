@@ -6,6 +6,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** What can be measured of a machine. */
 public interface Examination {
+  /**
+   * What parts of its cores a node has used, and a virtual machine's host has taken, from 0 to 1.
+   */
+  record Cores(double used, double stolen) {}
+
   /** Writes a few bytes to the node's disk, and tells how long their sync took. It never fails. */
   CompletableFuture<Duration> timeSync();
 
@@ -15,8 +20,8 @@ public interface Examination {
   /** How long work has lately waited for a worker or for the network's thread. */
   Duration queueWait();
 
-  /** What part of its cores the node has used since the last call, from 0 to 1. */
-  double shareOfCoresUsed();
+  /** Since the last call. */
+  Cores cores();
 
   /** The peers that answer, but to which packets were lost or held up since the last call. */
   CompletableFuture<Set<String>> poorLinks();

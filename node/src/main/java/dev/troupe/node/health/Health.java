@@ -8,6 +8,7 @@ import dev.troupe.cluster.view.View;
 import dev.troupe.node.health.HealthMessage.Complaint;
 import dev.troupe.node.health.HealthMessage.Full;
 import dev.troupe.node.health.HealthMessage.Grant;
+import dev.troupe.node.health.HealthMessage.Phase;
 import dev.troupe.node.health.HealthMessage.Request;
 import dev.troupe.node.health.HealthMessage.Withdrawal;
 import dev.troupe.process.NodeId;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A node that lacks cores only <i>yields</i>: it hands over its kept processes, so that no other
  * node's requests wait for it, and keeps its clients. That has places of its own, one for every 6
- * members. If it stalls all the same, it rests in that place.
+ * members. If it stalls all the same, it rests in that place, once most nodes have room for its
+ * clients.
  *
  * <p>No node gives a place for what ails it too. Then the cause is shared, and moves would not
  * help.
@@ -69,14 +71,15 @@ public final class Health implements Protocol<HealthMessage> {
   private final Host<HealthMessage> host;
   private final Examination examination;
   private final Symptoms symptoms;
+  private final StartingPeers startingPeers;
   private final Rest rest;
   private final boolean mayRest;
 
   /** Those that this node keeps for others. */
   private final Map<NodeId, Place> places = new ConcurrentHashMap<>();
 
-  /** Who keeps one for this node, and when this node asked for it. */
-  private final Map<String, Long> grants = new HashMap<>();
+  /** Who keeps one for this node. */
+  private final Map<String, Grant> grants = new HashMap<>();
 
   private Map<String, Member> members = Map.of();
   private CompletableFuture<?> change = CompletableFuture.completedFuture(true);
@@ -95,6 +98,7 @@ public final class Health implements Protocol<HealthMessage> {
     this.examination = examination;
     this.rest = rest;
     symptoms = new Symptoms(host, examination);
+    startingPeers = new StartingPeers(host);
     withdrewAt = asksFrom = host.nanoTime();
   }
 
@@ -120,6 +124,21 @@ public final class Health implements Protocol<HealthMessage> {
     return patients;
   }
 
+  /** This node has started, and serves its seats. Thread-safe. */
+  public void onServing() {
+    host.execute(startingPeers::onServing);
+  }
+
+  /**
+   * Completes, on the protocol's thread, once no group needs this node until a peer has started.
+   * Thread-safe.
+   */
+  public CompletableFuture<Boolean> whenStartingPeersServe() {
+    var isSpared = new CompletableFuture<Boolean>();
+    host.execute(() -> startingPeers.await(isSpared));
+    return isSpared;
+  }
+
   @Override
   public void onStart() {
     tick();
@@ -128,12 +147,19 @@ public final class Health implements Protocol<HealthMessage> {
   @Override
   public void onView(View view) {
     members = new TreeMap<>(view.members());
+    startingPeers.onView(view);
   }
 
   /** On a link that is far too narrow, only the first bytes of each stream get through. */
   @Override
   public void onPeerUp(Member peer) {
     askIfSick(peer);
+    startingPeers.onPeerUp(peer.id());
+  }
+
+  @Override
+  public void onPeerDown(NodeId peer) {
+    startingPeers.onPeerDown(peer);
   }
 
   @Override
@@ -142,9 +168,10 @@ public final class Health implements Protocol<HealthMessage> {
       case Complaint _ -> symptoms.onPoorLink(from.name());
       case Request request -> answer(from, request);
       case Withdrawal _ -> places.remove(from);
-      case Grant(long askedAt) -> {
-        if (askedAt - withdrewAt > 0) {
-          grants.put(from.name(), askedAt);
+      case Phase phase -> startingPeers.onPhase(from, phase);
+      case Grant grant -> {
+        if (grant.requestSentAt() - withdrewAt > 0) {
+          grants.put(from.name(), grant);
           restIfAllowed();
         }
       }
@@ -166,7 +193,7 @@ public final class Health implements Protocol<HealthMessage> {
     long now = host.nanoTime();
     places.entrySet().removeIf(it -> now - it.getValue().until > 0 || !isMember(it.getKey()));
     // A tenth sooner than the others, for this tick and for the drift of clocks.
-    grants.values().removeIf(askedAt -> now - askedAt > LEASE - LEASE / 10);
+    grants.values().removeIf(it -> now - it.requestSentAt() > LEASE - LEASE / 10);
     look(now);
     members.values().forEach(this::askIfSick);
   }
@@ -190,7 +217,11 @@ public final class Health implements Protocol<HealthMessage> {
       sickAt = now;
       ailment = ailment == Ailment.STALLS && isResting ? ailment : found;
     }
-    if (isResting && ailment == Ailment.CORES && change.isDone() && symptoms.isStalled()) {
+    if (isResting
+        && ailment == Ailment.CORES
+        && change.isDone()
+        && symptoms.isStalled()
+        && haveMostRoom()) {
       ailment = Ailment.STALLS;
       change = rest.begin(Ailment.STALLS);
     }
@@ -236,7 +267,7 @@ public final class Health implements Protocol<HealthMessage> {
       }
     }
     places.put(patient, new Place(request.ailment(), host.nanoTime() + LEASE));
-    host.send(patient, Lane.URGENT, new Grant(request.sentAt()));
+    host.send(patient, Lane.URGENT, new Grant(request.sentAt(), symptoms.isFull()));
   }
 
   private boolean hasToo(Request request) {
@@ -272,6 +303,11 @@ public final class Health implements Protocol<HealthMessage> {
 
   private boolean hasMajority() {
     return 2 * grants.keySet().stream().filter(members::containsKey).count() > members.size();
+  }
+
+  /** Otherwise its clients' sign-ins would stall the others too. */
+  private boolean haveMostRoom() {
+    return 2 * grants.values().stream().filter(it -> !it.isFull()).count() > members.size() - 1;
   }
 
   private boolean isMember(NodeId node) {

@@ -34,6 +34,12 @@ final class Symptoms {
   /** A node that is behind and uses more of its cores is overloaded, and any other would be too. */
   private static final double STARVED_BELOW = 0.6;
 
+  /** One that is catching up may be behind with idle cores, unless its host takes so much. */
+  private static final double STOLEN_FROM = 0.2;
+
+  /** A node that uses more of its cores has no room for a crowd of clients. */
+  private static final double FULL_ABOVE = 0.85;
+
   /**
    * Of the last 16 looks. A collection, a recovery or a busy moment of the host lasts for fewer.
    */
@@ -62,6 +68,7 @@ final class Symptoms {
   private int starvedLooks;
   private int stalledLooks;
   private long recentWait;
+  private double recentUse;
 
   Symptoms(Host<?> host, Examination examination) {
     this.host = host;
@@ -91,11 +98,13 @@ final class Symptoms {
   private void lookAtCores() {
     long wait = examination.queueWait().toNanos();
     recentWait += (wait - recentWait) / 4;
-    boolean isStarved = examination.shareOfCoresUsed() < STARVED_BELOW && wait >= BEHIND;
-    starvedLooks =
-        examination.isCatchingUp()
-            ? 0
-            : (starvedLooks << 1 | (isStarved ? 1 : 0)) & LAST_LOOKS_AT_CORES;
+    Examination.Cores cores = examination.cores();
+    recentUse += (cores.used() + cores.stolen() - recentUse) / 4;
+    boolean isStarved =
+        cores.used() < STARVED_BELOW
+            && wait >= BEHIND
+            && (cores.stolen() >= STOLEN_FROM || !examination.isCatchingUp());
+    starvedLooks = (starvedLooks << 1 | (isStarved ? 1 : 0)) & LAST_LOOKS_AT_CORES;
     stalledLooks =
         starvedLooks == 0 ? 0 : stalledLooks << 1 | (isStarved && wait >= STALLED ? 1 : 0);
   }
@@ -104,6 +113,11 @@ final class Symptoms {
   boolean isStalled() {
     return Integer.bitCount(stalledLooks & LAST_LOOKS_AT_CORES) >= STALLED_LOOKS
         && isAcute(Ailment.STALLS);
+  }
+
+  /** Whether it has lately been behind, or has had hardly an idle core. */
+  boolean isFull() {
+    return recentWait >= BEHIND || recentUse > FULL_ABOVE;
   }
 
   /** The mean of the last few looks. */

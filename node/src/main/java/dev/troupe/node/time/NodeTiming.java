@@ -11,6 +11,9 @@ public final class NodeTiming {
   /** How long a close or an exit waits for a drain, from its beginning. */
   public static final Duration DRAIN = Duration.ofMinutes(1);
 
+  /** How long a drain waits for peers that are starting, if their groups cannot do without it. */
+  public static final Duration STARTING_PEERS = Duration.ofSeconds(30);
+
   /** A program may close its node right after a send. This outlasts a process that has ended. */
   public static final Duration LAST_SENDS = ProcessTiming.AFTER_THE_END.plusMillis(500);
 

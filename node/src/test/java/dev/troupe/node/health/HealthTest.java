@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import java.time.Duration;
@@ -37,6 +38,7 @@ class HealthTest implements Scenario {
     Duration sync = QUICK;
     Duration wait = QUICK;
     double used = 0.5;
+    double stolen;
     boolean isCatchingUp;
     boolean isOnlyHost;
     boolean rests;
@@ -72,8 +74,8 @@ class HealthTest implements Scenario {
     }
 
     @Override
-    public double shareOfCoresUsed() {
-      return used;
+    public Cores cores() {
+      return new Cores(used, stolen);
     }
 
     @Override
@@ -231,6 +233,68 @@ class HealthTest implements Scenario {
     cluster.runUntil(ofSeconds(30), () -> !starved.rests && starved.health.ailment() == null);
   }
 
+  /** R2121. */
+  @Test
+  void oneThatStallsKeepsItsClientsUntilMostOthersHaveRoom() {
+    Patient starved = start(1, 5);
+    patients.subList(1, 3).forEach(it -> it.used = 0.95);
+    starved.wait = ofSeconds(1);
+    cluster.runFor(ofSeconds(60));
+    assertThat(starved.health.isYielding()).isTrue();
+
+    patients.get(1).used = 0.5;
+    cluster.runUntil(ofSeconds(6), starved.health::isResting);
+  }
+
+  /** R2122. */
+  @Test
+  void oneThatIsCatchingUpYieldsOnlyIfItsHostTakesItsCores() {
+    Patient starved = start(1, 5);
+    starved.isCatchingUp = true;
+    starved.wait = SLOW;
+    cluster.runFor(ofSeconds(30));
+    assertThat(starved.health.ailment()).isNull();
+
+    starved.stolen = 0.4;
+    cluster.runUntil(ofSeconds(13), starved.health::isYielding);
+  }
+
+  /** R2120. */
+  @Test
+  void aDrainWaitsForAStartingPeerWithoutWhichAGroupHasNoMajority() {
+    Patient drained = start(1, 3);
+    patients.subList(0, 2).forEach(it -> it.health.onServing());
+    cluster.runFor(ofSeconds(1));
+
+    var isSpared = drained.health.whenStartingPeersServe();
+    cluster.runFor(ofSeconds(20));
+    assertThat(isSpared).isNotDone();
+
+    patients.getLast().health.onServing();
+    cluster.runFor(ofSeconds(1));
+    assertThat(isSpared).isCompletedWithValue(true);
+  }
+
+  @Test
+  void butNotForEverNorForOneThatIsAwayOrNotNeeded() {
+    Patient drained = start(1, 3);
+    patients.subList(0, 2).forEach(it -> it.health.onServing());
+    var besideAStuckOne = drained.health.whenStartingPeersServe();
+    cluster.runFor(ofSeconds(31));
+    assertThat(besideAStuckOne).isCompletedWithValue(false);
+
+    var besideOneThatGoes = drained.health.whenStartingPeersServe();
+    var _ = cluster.network().isolate(patients.getLast().node.machine());
+    cluster.runFor(ofSeconds(5));
+    assertThat(besideOneThatGoes).isCompletedWithValue(true);
+
+    Patient oneOfFive = start(2, 5);
+    patients.subList(0, 4).forEach(it -> it.health.onServing());
+    var besideThreeThatServe = oneOfFive.health.whenStartingPeersServe();
+    cluster.runFor(ofSeconds(1));
+    assertThat(besideThreeThatServe).isCompletedWithValue(true);
+  }
+
   /** D1523. Its requests got through only when its links had mended. */
   @Test
   void nobodyBeginsToRestFromLinksThatHaveMended() {
@@ -339,7 +403,8 @@ class HealthTest implements Scenario {
     members.clear();
     cluster = new Simulation(seed);
     cluster.start(this, nodes);
-    var view = new View(1, members, Set.of(), List.of());
+    var group = new Group(members.keySet().stream().limit(Group.SEATS).toList(), 1);
+    var view = new View(1, members, Set.of(), List.of(group));
     for (Patient patient : patients) {
       patient.node.publish(view);
       patient.node.pause(
