@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One reading of a log's keys, from the newest back to those that are too old by their {@link
- * Stamps}.
+ * Stamps}. A log that the first page does not fill gives all its keys, which spares a later reading
+ * of the older ones.
  */
 final class RecentKeys {
   /** Gives the records above one offset and up to another, but for those that are gone. */
@@ -16,8 +17,8 @@ final class RecentKeys {
     CompletableFuture<List<LogRecord>> between(long after, long through);
   }
 
-  /** Most logs have few recent records, so this is enough for a quiet one. */
-  private static final int FIRST_PAGE = 16;
+  /** Most logs have fewer recent records. A read costs as much as about so many more in it. */
+  static final int FIRST_PAGE = 64;
 
   private static final int LARGEST_PAGE = 8192;
 
@@ -48,7 +49,7 @@ final class RecentKeys {
         .between(after, through)
         .thenCompose(
             page ->
-                take(page) && page.size() == count
+                take(page, records == 0 && page.size() < count) && page.size() == count
                     ? read(after, nextCount())
                     : CompletableFuture.completedFuture(newestFirst.reversed()));
   }
@@ -61,13 +62,13 @@ final class RecentKeys {
   }
 
   /** Returns whether older keys may be needed too. */
-  private boolean take(List<LogRecord> page) {
+  private boolean take(List<LogRecord> page, boolean isWholeLog) {
     int before = newestFirst.size();
     for (LogRecord record : page.reversed()) {
       if (later != null) {
         ageMillis += Stamps.millisBetween(record.timeMillis(), later.timeMillis());
       }
-      if (ageMillis > spanMillis) {
+      if (ageMillis > spanMillis && !isWholeLog) {
         break;
       }
       later = record;

@@ -44,6 +44,18 @@ class RecentKeysTest {
     assertThat(pages).hasSize(2).allMatch(count -> count < 200);
   }
 
+  @Test
+  void aLogThatOnePageHoldsGivesItsOlderKeysToo() {
+    var log =
+        LongStream.rangeClosed(1, 10)
+            .mapToObj(post -> new LogRecord(post, NEEDED_MILLIS * post, post, Bytes.EMPTY))
+            .toList();
+
+    var keys = new RecentKeys((_, _) -> completedFuture(log), NEEDED_MILLIS, 100, _ -> true);
+
+    assertThat(keys.readBackFrom(10).join()).isEqualTo(log);
+  }
+
   private static List<LogRecord> keysFoundBehind(int steps) {
     var log = new ArrayList<LogRecord>();
     long stamp = 0;

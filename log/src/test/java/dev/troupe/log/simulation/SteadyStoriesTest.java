@@ -273,6 +273,27 @@ class SteadyStoriesTest extends RecordsStories {
     assertThat(keys).allMatch(read -> read.state() == Future.State.SUCCESS);
   }
 
+  /** T2090. */
+  @Test
+  void aBusyLogHasItsKeysLongBeforeTheQuietOnesThatWereOpenedAfterIt() {
+    keysFor = ofMinutes(2);
+    start(3);
+    List<HeldLog> logs = openMany(8_000);
+    post(logs.getFirst(), 4, 1_000);
+    logs.forEach(log -> append(log, 10));
+    simulation.runFor(ofSeconds(5));
+    simulation.machines().forEach(machine -> LogDisk.slowRows(machine, ofMillis(1), link));
+
+    DurableKind<?> kind = kind(cluster.machine(0));
+    var keys =
+        IntStream.range(0, logs.size())
+            .mapToObj(it -> kind.recentKeys("r" + it, logs.get(it).tip(), 10_000, _ -> true))
+            .toList();
+
+    assertThat(cluster.await(keys.getFirst())).hasSizeGreaterThanOrEqualTo(4_000);
+    assertThat(keys.stream().filter(read -> !read.isDone()).count()).isGreaterThan(100);
+  }
+
   /** D1266. */
   @Test
   void readsOfAGroupThatIsDownHoldUpNoOthers() {

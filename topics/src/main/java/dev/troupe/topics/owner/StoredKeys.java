@@ -2,6 +2,7 @@ package dev.troupe.topics.owner;
 
 import dev.troupe.log.runtime.Records;
 import dev.troupe.topics.log.OlderKeys;
+import dev.troupe.topics.wire.TopicName;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,7 +12,8 @@ import java.util.concurrent.CompletableFuture;
  * Thread-safe.
  *
  * <p>Invariant: once it is whole, it has the key of each acknowledged message above {@link
- * Answer.Absent#above}. It reads those up to the head at its making, and is given the later ones.
+ * Answer.Absent#above} that is not among the topic's recent ones. It reads those up to the head at
+ * its making, and is given the later ones as the topic forgets them.
  */
 final class StoredKeys {
   /** Gives the first records above one offset and up to another, without their payloads. */
@@ -42,6 +44,9 @@ final class StoredKeys {
   /** By then enough of an oversized topic may have expired. */
   private static final long TOO_MANY_FOR = Duration.ofMinutes(10).toNanos();
 
+  /** To learn what has expired takes a read, which a smaller index is not worth. */
+  private static final long SHEDS_FROM_BYTES = 8 << 10;
+
   private enum Stage {
     PAUSED,
     READING,
@@ -50,7 +55,7 @@ final class StoredKeys {
     OVERSIZED
   }
 
-  private final String topic;
+  private final TopicName topic;
   private final Pages pages;
   private final StoredKeysPool shared;
   private final long head;
@@ -63,11 +68,19 @@ final class StoredKeys {
   private long countedBytes;
   private volatile long usedAt;
 
-  StoredKeys(String topic, Pages pages, StoredKeysPool shared, long head) {
+  StoredKeys(TopicName topic, Pages pages, StoredKeysPool shared, long head) {
     this.topic = topic;
     this.pages = pages;
     this.shared = shared;
     this.head = head;
+  }
+
+  /** For a topic that has had no message up to that head. */
+  synchronized StoredKeys withNothingToRead() {
+    readThrough = goneThrough = head;
+    usedAt = shared.now();
+    enter(Stage.WHOLE);
+    return this;
   }
 
   long usedAt() {
@@ -110,11 +123,11 @@ final class StoredKeys {
     return patience > 0 && shared.await(awaited, patience);
   }
 
-  /** A message has been acknowledged. Whenever the index grows, it sheds what has expired. */
+  /** The topic has forgotten a key. Whenever the index grows, it sheds what has expired. */
   synchronized void add(long hash, long offset) {
-    if (isKept()) {
+    if (isKept() && offset > head) {
       keys.add(hash, offset);
-      if (count() && stage == Stage.WHOLE) {
+      if (count() && stage == Stage.WHOLE && countedBytes >= SHEDS_FROM_BYTES) {
         shared.inTurn(() -> pages.between(0, offset, 1).thenAccept(this::onOldest));
       }
     }

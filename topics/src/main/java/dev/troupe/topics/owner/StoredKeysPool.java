@@ -2,6 +2,7 @@ package dev.troupe.topics.owner;
 
 import dev.troupe.process.schedule.Wait;
 import dev.troupe.process.spi.TaskEngine;
+import dev.troupe.topics.wire.TopicName;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -21,8 +22,8 @@ import org.slf4j.LoggerFactory;
 public final class StoredKeysPool {
   private static final Logger LOG = LoggerFactory.getLogger(StoredKeysPool.class);
 
-  /** A thousand topics a second may want theirs, and a read can take a tenth of a second. */
-  private static final int MOST_READS = 128;
+  /** A thousand topics a second may want theirs, and a read in a recovery takes a third of one. */
+  private static final int MOST_READS = 512;
 
   private static final int MOST_WAITING = 2 * MOST_READS;
 
@@ -39,6 +40,7 @@ public final class StoredKeysPool {
   private int openReads;
   private long bytes;
   private boolean isEvicting;
+  private volatile boolean areAllKeysWanted;
 
   /** Beyond {@code mostBytes}, the indexes that have been idle the longest are dropped. */
   public StoredKeysPool(TaskEngine engine, long mostBytes) {
@@ -48,6 +50,17 @@ public final class StoredKeysPool {
 
   long now() {
     return engine.nanoTime();
+  }
+
+  void onRequestWithoutPosition() {
+    if (!areAllKeysWanted) {
+      areAllKeysWanted = true;
+    }
+  }
+
+  /** Whether a request with a key has ever come to this node without a position. */
+  boolean areAllKeysWanted() {
+    return areAllKeysWanted;
   }
 
   /** Makes a read on a worker, once few others are open. */
@@ -71,7 +84,7 @@ public final class StoredKeysPool {
   }
 
   /** Whether one topic's index may be so large. */
-  boolean admits(String topic, long itsBytes) {
+  boolean admits(TopicName topic, long itsBytes) {
     if (itsBytes > mostBytes) {
       LOG.warn(
           "The keys of topic {} need more than {} MiB of heap, so it refuses each request with a key as too late, unless that brings a recent position. Give the nodes more heap, or keep less of the topic",

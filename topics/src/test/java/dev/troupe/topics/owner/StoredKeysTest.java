@@ -9,6 +9,7 @@ import dev.troupe.log.runtime.Records;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.topics.owner.StoredKeys.Answer;
+import dev.troupe.topics.wire.TopicName;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -95,7 +96,8 @@ class StoredKeysTest {
   }
 
   private StoredKeys indexThrough(long head) {
-    return new StoredKeys("room/hall", (after, through, _) -> read(after, through), shared, head);
+    return new StoredKeys(
+        new TopicName("room", "hall"), (after, through, _) -> read(after, through), shared, head);
   }
 
   private CompletableFuture<Records> read(long after, long through) {

@@ -148,6 +148,25 @@ class RetryKeysTest {
     assertThat(cluster.await(halls.get(1).head()).offset()).isEqualTo(302);
   }
 
+  /** T2091. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOwnerReadsNoKeyAgainThatItHasHad(boolean moves) {
+    startDurable(BRIEF, Durability.DEFAULT, Duration.ZERO);
+    Position first = post(1, KEY, "rent");
+    if (moves) {
+      cluster.simulation().runFor(ofSeconds(200));
+      chatFor(3);
+      moveTo(2);
+      chatFor(1);
+    }
+    cluster.simulation().runFor(ofSeconds(200));
+
+    cluster.simulation().machines().forEach(it -> it.hangDisk(ofSeconds(2)));
+
+    assertThat(post(1, KEY, "rent")).isEqualTo(first);
+  }
+
   /** W663. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
