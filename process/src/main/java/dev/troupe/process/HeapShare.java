@@ -18,8 +18,11 @@ public enum HeapShare {
   /** What the streams to other nodes have yet to send. */
   STREAMS(1 / 16.0, 1),
 
-  /** The unread messages of a protocol: that of names, of shared state or of the logs. */
-  PROTOCOL_INBOX(1 / 64.0, 3),
+  /**
+   * The unread messages of a protocol: that of names, shared state, the logs' seats or their
+   * holder.
+   */
+  PROTOCOL_INBOX(1 / 64.0, 4),
 
   /** Durable messages on their way to disk. */
   DURABLE_WRITES(1 / 32.0, 1),

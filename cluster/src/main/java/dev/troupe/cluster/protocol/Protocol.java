@@ -21,7 +21,10 @@ public interface Protocol<M> {
     return false;
   }
 
-  /** A message from the same protocol on another node, or on this one. */
+  /**
+   * A message from another node or this one: from the same protocol, unless it is {@link
+   * Addressed}.
+   */
   void onMessage(NodeId from, M message);
 
   /** A stream has opened. This precedes its messages. The peer need not be in the view yet. */

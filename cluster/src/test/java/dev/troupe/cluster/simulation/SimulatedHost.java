@@ -1,5 +1,6 @@
 package dev.troupe.cluster.simulation;
 
+import dev.troupe.cluster.protocol.Addressed;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.protocol.Protocol;
@@ -98,14 +99,16 @@ final class SimulatedHost<M> implements Host<M> {
   @Override
   public boolean send(NodeId to, Lane lane, M message) {
     if (to.equals(node.id())) {
-      deliver(to, message);
+      Objects.requireNonNull(node.hosts.get(Addressed.receiverOf(message, name)))
+          .deliver(to, message);
       return true;
     }
     Stream stream = streams.get(to);
     if (stream == null) {
       return false;
     }
-    byte[] frame = Dispatcher.frame(simulation.codec(), name, message);
+    byte[] frame =
+        Dispatcher.frame(simulation.codec(), Addressed.receiverOf(message, name), message);
     return stream.send(lane, Channel.PROTOCOLS, frame, 0, frame.length);
   }
 
@@ -115,7 +118,8 @@ final class SimulatedHost<M> implements Host<M> {
     if (stream == null) {
       return send(to, lane, message);
     }
-    byte[] frame = Dispatcher.frame(simulation.codec(), name, message);
+    byte[] frame =
+        Dispatcher.frame(simulation.codec(), Addressed.receiverOf(message, name), message);
     return stream.sendUnhurried(lane, Channel.PROTOCOLS, frame, 0, frame.length);
   }
 

@@ -11,7 +11,6 @@ import dev.troupe.log.wire.LogMessage.Asked;
 import dev.troupe.log.wire.LogMessage.Replied;
 import dev.troupe.log.wire.LogQuestion;
 import dev.troupe.log.wire.LogReply;
-import dev.troupe.log.wire.Verdict;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.HashMap;
@@ -40,11 +39,12 @@ public final class Questions {
   private final Map<Long, Open> open = new LinkedHashMap<>();
   private final Set<NodeId> peers = new HashSet<>();
   private final Map<NodeId, Integer> owed = new HashMap<>();
-  private final Silences silences = new Silences();
+  private final Silences silences;
   private long lastId;
   private boolean isLookDue;
 
-  public Questions(Host<LogMessage> host, HedgeBudget hedges) {
+  public Questions(Host<LogMessage> host, HedgeBudget hedges, Silences silences) {
+    this.silences = silences;
     this.hedges = hedges;
     this.host = host;
     peers.add(host.self().id());
@@ -56,13 +56,6 @@ public final class Questions {
       silences.onAnswer(from, host.nanoTime());
     }
     end(replied.id(), replied.reply());
-  }
-
-  /** A seat that stores commits is not silent. Its replies wait behind those. */
-  public void onAnswers(NodeId from, LogMessage.Answers answers) {
-    if (!open.isEmpty() && answers.all().getLast() instanceof Verdict.Stored) {
-      silences.onAnswer(from, host.nanoTime());
-    }
   }
 
   private void end(long id, LogReply reply) {

@@ -2,7 +2,7 @@ package dev.troupe.log.holder;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
-import dev.troupe.log.seat.LogSeats;
+import dev.troupe.cluster.view.Roster;
 import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.process.NodeId;
@@ -10,16 +10,17 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 
 /** Tells the third seat of a group of three that this node has committed without it. */
 final class MissingCopies {
   private final Host<LogMessage> host;
-  private final LogSeats seats;
+  private final IntFunction<Roster> rosters;
   private final Map<NodeId, BitSet> untold = new LinkedHashMap<>();
 
-  MissingCopies(Host<LogMessage> host, LogSeats seats) {
+  MissingCopies(Host<LogMessage> host, IntFunction<Roster> rosters) {
     this.host = host;
-    this.seats = seats;
+    this.rosters = rosters;
   }
 
   void add(NodeId seat, int shard) {
@@ -39,7 +40,7 @@ final class MissingCopies {
   /** Returns whether that is done. Whoever has taken its seat since merges anyway. */
   private boolean tell(NodeId seat, BitSet shards) {
     List<Integer> held =
-        shards.stream().filter(it -> seats.roster(it).seatOf(seat).isPresent()).boxed().toList();
+        shards.stream().filter(it -> rosters.apply(it).seatOf(seat).isPresent()).boxed().toList();
     return held.isEmpty() || host.send(seat, Lane.LIVE, new LogMessage.Missed(held));
   }
 }

@@ -1,8 +1,5 @@
 package dev.troupe.log.holder;
 
-import dev.troupe.cluster.view.Roster;
-import dev.troupe.log.holder.SeatLinks.Link;
-import dev.troupe.log.seat.LogSeats;
 import java.time.Duration;
 import java.util.Arrays;
 
@@ -14,19 +11,17 @@ final class SeatBacklog {
   /** A shorter wait counts as none. */
   private static final long GRAIN_NANOS = Duration.ofMillis(20).toNanos();
 
-  /** The figures are at most so old. To work them out takes as long as about fifty commits. */
+  /** The figures are at most so old. */
   private static final long PERIOD_NANOS = Duration.ofMillis(80).toNanos();
 
   private static final long[] NONE = {};
 
   private final SeatLinks links;
-  private final LogSeats seats;
   private volatile long[] nanosByShard = NONE;
   private long measuredAt;
 
-  SeatBacklog(SeatLinks links, LogSeats seats, long now) {
+  SeatBacklog(SeatLinks links, long now) {
     this.links = links;
-    this.seats = seats;
     measuredAt = now;
   }
 
@@ -46,26 +41,26 @@ final class SeatBacklog {
     nanosByShard = NONE;
   }
 
-  void measure(long now) {
+  void measure(ShardLinks[] byShard, long now) {
     if (now - measuredAt >= PERIOD_NANOS) {
       measuredAt = now;
-      long[] all = links.longestWaitNanos(now) < GRAIN_NANOS ? NONE : new long[seats.shards()];
-      Arrays.setAll(all, shard -> waitAtAQuorum(seats.roster(shard), now));
+      long[] all = links.longestWaitNanos(now) < GRAIN_NANOS ? NONE : new long[byShard.length];
+      Arrays.setAll(all, shard -> waitAtAQuorum(byShard[shard], now));
       nanosByShard = all;
     }
   }
 
   /** A group without a quorum in reach is down, and not behind. */
-  private long waitAtAQuorum(Roster roster, long now) {
-    var waits = new long[roster.counted()];
+  private long waitAtAQuorum(ShardLinks seats, long now) {
+    var waits = new long[seats.roster.counted()];
     int inReach = 0;
     for (int position = 0; position < waits.length; position++) {
-      if (links.to(roster.seats().get(position).node()) instanceof Link link) {
+      if (seats.to(position) instanceof SeatLink link) {
         waits[inReach++] = link.waitNanos(now);
       }
     }
     Arrays.sort(waits, 0, inReach);
-    long wait = inReach < roster.quorum() ? 0 : waits[roster.quorum() - 1];
+    long wait = inReach < seats.quorum ? 0 : waits[seats.quorum - 1];
     return wait < GRAIN_NANOS ? 0 : wait;
   }
 }

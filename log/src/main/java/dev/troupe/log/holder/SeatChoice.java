@@ -9,7 +9,7 @@ import dev.troupe.cluster.view.Roster;
  * @param spread the {@link Roster#spreadOf} that it needs
  * @param sound the seats that count towards that spread
  */
-record SeatChoice(Roster roster, int copies, int spread, int sound) {
+record SeatChoice(ShardLinks seats, int copies, int spread, int sound) {
   /**
    * Those of the {@code candidates} that bring the seats which it {@code has} nearest to the goal.
    * Among equals it takes the fewest that are {@code slow}, then the fewest, and then the homes.
@@ -29,7 +29,7 @@ record SeatChoice(Roster roster, int copies, int spread, int sound) {
 
   private int costOf(int has, int more, int slow) {
     int cost = Math.max(0, copies - Integer.bitCount(has | more));
-    cost = cost << 4 | Math.max(0, spread - roster.spreadOf((has | more) & sound));
+    cost = cost << 4 | Math.max(0, spread - seats.spreadOf((has | more) & sound));
     cost = cost << 4 | Integer.bitCount(more & slow);
     return cost << 4 | Integer.bitCount(more);
   }

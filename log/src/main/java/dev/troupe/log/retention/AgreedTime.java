@@ -36,8 +36,8 @@ final class AgreedTime {
   private final Map<String, Lead> leads = new HashMap<>();
   private Set<String> members = Set.of();
 
-  /** Most clocks are at least so far ahead. */
-  private long reachedLead;
+  /** Most clocks are at least so far ahead. There is none without a majority. */
+  private volatile long reachedLead = Cutoff.NO_TIME;
 
   /** That of a clock which most are not ahead of. With some unheard, the two differ. */
   private Lead agreed = new Lead(Cutoff.NO_TIME, Cutoff.NO_TIME);
@@ -72,9 +72,10 @@ final class AgreedTime {
     return lead == Cutoff.NO_TIME ? wallMillis.getAsLong() : NANOSECONDS.toMillis(nanos) + lead;
   }
 
-  /** A time that most members' clocks have passed. */
+  /** A time that most members' clocks have passed. Any thread may ask. */
   long reached() {
-    return isOfMajority ? steadyMillis() + reachedLead : Cutoff.NO_TIME;
+    long lead = reachedLead;
+    return lead == Cutoff.NO_TIME ? lead : steadyMillis() + lead;
   }
 
   /**
@@ -123,10 +124,6 @@ final class AgreedTime {
     return new WhatTime(steadyMillis());
   }
 
-  Time answer(WhatTime question) {
-    return new Time(question.askedAt(), wallMillis.getAsLong());
-  }
-
   void onTime(String node, Time time) {
     leads.put(
         node, new Lead(time.wallMillis() - steadyMillis(), time.wallMillis() - time.askedAt()));
@@ -149,8 +146,8 @@ final class AgreedTime {
     long[] most = known.stream().mapToLong(Lead::most).sorted().toArray();
     int majority = members.size() / 2 + 1;
     isOfMajority = known.size() >= majority;
+    reachedLead = isOfMajority ? least[known.size() - majority] : Cutoff.NO_TIME;
     if (isOfMajority) {
-      reachedLead = least[known.size() - majority];
       agreed = new Lead(least[majority - 1], most[majority - 1]);
       long own = wallMillis.getAsLong() - steadyMillis();
       confirmedLead =

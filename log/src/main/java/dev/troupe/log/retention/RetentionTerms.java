@@ -9,7 +9,6 @@ import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Keeps;
 import dev.troupe.log.wire.LogMessage.Time;
-import dev.troupe.log.wire.LogMessage.WhatTime;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
@@ -33,7 +32,7 @@ public final class RetentionTerms {
   private final AgreedLimits limits = new AgreedLimits();
   private final Set<NodeId> peers = new LinkedHashSet<>();
   private final OwnLimits own = new OwnLimits();
-  private List<Cutoff.Rule> rules = List.of();
+  private volatile List<Cutoff.Rule> rules = List.of();
   private long viewNumber;
   private boolean hasDeclaredAll;
   private boolean isStarted;
@@ -46,7 +45,7 @@ public final class RetentionTerms {
     peers.add(host.self().id());
   }
 
-  /** What may be deleted now. */
+  /** What may be deleted now. Thread-safe. */
   public Cutoff cutoff() {
     return new Cutoff(time.reached(), rules);
   }
@@ -116,10 +115,6 @@ public final class RetentionTerms {
   public void onKeeps(NodeId from, Keeps keeps) {
     limits.onSaid(from.name(), keeps, host.nanoTime());
     review();
-  }
-
-  public void onWhatTime(NodeId from, WhatTime question) {
-    host.send(from, Lane.LIVE, time.answer(question));
   }
 
   public void onTime(NodeId from, Time answer) {

@@ -10,7 +10,7 @@ record HeadRead(LogContext logContext, WorkClass workClass, CompletableFuture<Bo
     implements OpenLog.Owner {
   static CompletableFuture<Boolean> isEmpty(LogContext logContext, String name) {
     var peek = new HeadRead(logContext, WorkClass.current(), logContext.newFuture());
-    logContext.post(new OpenLog(logContext.protocol.holder, name, peek)::peek);
+    logContext.post(new OpenLog(logContext.holder, name, peek)::peek);
     return peek.isEmpty;
   }
 

@@ -84,7 +84,7 @@ final class KeptSize {
                     failure != null
                         ? 0
                         : oldest.blocks().stream().findFirst().orElse(newest).bytesBefore()));
-    logContext.post(() -> logContext.protocol.reads.fetch(name, fetch, found));
+    logContext.postRead(() -> logContext.protocol.reads.fetch(name, fetch, found));
   }
 
   private synchronized void onRead(long gone) {

@@ -1,8 +1,11 @@
 package dev.troupe.log.runtime;
 
 import dev.troupe.log.RecordStore;
+import dev.troupe.log.holder.LogHolder;
+import dev.troupe.log.protocol.HolderProtocol;
 import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.protocol.LogSettings;
+import dev.troupe.log.retention.RetentionTerms;
 import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.process.time.LogThrottle;
 import java.time.Duration;
@@ -20,6 +23,9 @@ final class LogContext {
 
   final TaskEngine engine;
   final LogProtocol protocol;
+  final LogHolder holder;
+  final RetentionTerms retention;
+  private final HolderProtocol holding;
   final ReminderClock reminderClock;
   final int copies;
   final Duration abandonedAfter;
@@ -31,16 +37,25 @@ final class LogContext {
   private volatile boolean isClosed;
   private final LogThrottle warnings = new LogThrottle(Duration.ofSeconds(10));
 
-  LogContext(TaskEngine engine, LogProtocol protocol, LogSettings settings) {
+  LogContext(
+      TaskEngine engine, LogProtocol protocol, HolderProtocol holding, LogSettings settings) {
     copies = settings.copies();
     abandonedAfter = settings.abandonedAfter();
     this.engine = engine;
     this.protocol = protocol;
-    reminderClock = new ReminderClock(engine, protocol);
+    this.holding = holding;
+    holder = holding.holder;
+    retention = holding.retention;
+    reminderClock = new ReminderClock(engine, holding);
   }
 
-  /** Runs a step of the protocol. Each log has at most a few waiting. */
+  /** Runs a step of the holder. Each log has at most a few waiting. */
   void post(Runnable step) {
+    holding.intake.add(step);
+  }
+
+  /** Runs a step of the {@link #protocol}, which reads. */
+  void postRead(Runnable step) {
     protocol.intake.add(step);
   }
 
@@ -61,7 +76,7 @@ final class LogContext {
     open.forEach(future -> future.completeExceptionally(closed));
   }
 
-  /** In a step of the protocol. Logs fail in crowds, so few are told of. */
+  /** In a step of the holder. Logs fail in crowds, so few are told of. */
   void onFailure(String name, String why) {
     failures.increment();
     if (warnings.admits(engine.nanoTime())) {

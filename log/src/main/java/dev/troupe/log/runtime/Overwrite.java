@@ -24,7 +24,7 @@ final class Overwrite implements OpenLog.Owner {
     this.state = state;
     this.isExpected = isExpected;
     replaced = logContext.newFuture();
-    log = new OpenLog(logContext.protocol.holder, name, this);
+    log = new OpenLog(logContext.holder, name, this);
   }
 
   static CompletableFuture<Head> start(

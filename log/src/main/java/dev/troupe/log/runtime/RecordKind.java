@@ -30,7 +30,7 @@ final class RecordKind<S> implements RecordStore<S> {
   RecordKind(LogContext logContext, String kind, SavedKind<S> values) {
     this.logContext = logContext;
     this.values = values;
-    holder = logContext.protocol.holder;
+    holder = logContext.holder;
     prefix = HeldLog.nameOf(kind, "");
   }
 
@@ -76,7 +76,7 @@ final class RecordKind<S> implements RecordStore<S> {
             task -> logContext.engine.execute(workClass, task));
     var _ = ids.whenComplete((_, _) -> found.cancel(false));
     Bytes bytes = Bytes.copyOf(prefix.getBytes(UTF_8));
-    logContext.post(() -> logContext.protocol.reads.listStates(shard, SHARDS, bytes, found));
+    logContext.postRead(() -> logContext.protocol.reads.listStates(shard, SHARDS, bytes, found));
     return ids;
   }
 

@@ -2,7 +2,7 @@ package dev.troupe.log.runtime;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.troupe.log.protocol.LogProtocol;
+import dev.troupe.log.protocol.HolderProtocol;
 import dev.troupe.log.wire.Reminder;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.spi.TaskEngine;
@@ -27,7 +27,7 @@ final class ReminderClock {
   private record Sighted(SavedKind<?> kind, String id, Bytes name, long dueMillis) {}
 
   private final TaskEngine engine;
-  private final LogProtocol protocol;
+  private final HolderProtocol protocol;
   private final Map<HeldLog, Runnable> watchers = new LinkedHashMap<>();
   private final SequencedMap<Sighted, Long> firstSights = new LinkedHashMap<>();
 
@@ -36,7 +36,7 @@ final class ReminderClock {
 
   private boolean isLooking;
 
-  ReminderClock(TaskEngine engine, LogProtocol protocol) {
+  ReminderClock(TaskEngine engine, HolderProtocol protocol) {
     this.engine = engine;
     this.protocol = protocol;
   }

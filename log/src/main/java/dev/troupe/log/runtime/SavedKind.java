@@ -169,7 +169,7 @@ final class SavedKind<S> implements Resource.Factory<HeldLog> {
   }
 
   long nowMillis() {
-    return logContext.protocol.holder.wallMillis();
+    return logContext.holder.wallMillis();
   }
 
   SavedStateException problem(String id, String what, @Nullable Throwable cause) {

@@ -199,7 +199,7 @@ public final class StoredKind {
 
   private <T> CompletableFuture<T> ask(Consumer<CompletableFuture<T>> step) {
     CompletableFuture<T> result = logContext.newFuture();
-    logContext.post(() -> step.accept(result));
+    logContext.postRead(() -> step.accept(result));
     return result;
   }
 

@@ -16,7 +16,7 @@ final class WriteNotes implements NoteLog, OpenLog.Owner {
   WriteNotes(LogContext logContext, Author author) {
     this.logContext = logContext;
     this.author = author;
-    log = OpenLog.beside(logContext.protocol.holder, author.name(), this);
+    log = OpenLog.beside(logContext.holder, author.name(), this);
   }
 
   @Override

@@ -5,7 +5,6 @@ import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -25,7 +24,7 @@ public final class LogSeats {
   private final NodeId self;
   private final Runnable renew;
   private @Nullable View view;
-  private List<Roster> rosters = List.of();
+  private Rosters rosters = Rosters.NONE;
 
   /** For each shard, the view in which this start took its seat, or 0 if it has none. */
   private long[] taken = {};
@@ -61,15 +60,15 @@ public final class LogSeats {
     if (next.logs().since() == 0) {
       return;
     }
-    rosters = IntStream.range(0, shards).mapToObj(next::roster).toList();
+    rosters = Rosters.in(next);
     taken = Arrays.copyOf(taken, shards);
     merged = Arrays.copyOf(merged, shards);
     for (int shard = 0; shard < shards; shard++) {
-      taken[shard] = rosters.get(shard).seatOf(self).map(Roster.Seat::since).orElse(0L);
+      taken[shard] = rosters.of(shard).seatOf(self).map(Roster.Seat::since).orElse(0L);
       merged[shard] = Math.max(merged[shard], next.logs().since());
       lacking.set(shard, lacking.get(shard) && sitsIn(shard));
       doubted.set(shard, doubted.get(shard) && sitsIn(shard));
-      homes.set(shard, rosters.get(shard).homes().stream().anyMatch(it -> it.node().equals(self)));
+      homes.set(shard, rosters.of(shard).homes().stream().anyMatch(it -> it.node().equals(self)));
     }
   }
 
@@ -131,28 +130,25 @@ public final class LogSeats {
 
   /** None until the cluster uses logs. */
   public int shards() {
-    return rosters.size();
+    return rosters.shards();
   }
 
   public Roster roster(int shard) {
-    return rosters.get(shard);
+    return rosters.of(shard);
   }
 
   public boolean sitsIn(int shard) {
     return taken[shard] > 0;
   }
 
-  /**
-   * Whether a loss is on record that no operator has accepted. None of the shard's logs is opened
-   * then, since it might start from less than was acknowledged.
-   */
+  /** See {@link Rosters#hasUnacceptedLoss}. */
   public boolean hasUnacceptedLoss(int shard) {
-    return view != null && view.logs().lostIn(shard) > view.logs().acceptedThrough();
+    return rosters.hasUnacceptedLoss(shard);
   }
 
   /** Whether it has a seat in this very roster, with the store that took that seat. */
   public boolean serves(int shard, long roster) {
-    return shard < shards() && taken[shard] > lostIn && rosters.get(shard).number() == roster;
+    return shard < shards() && taken[shard] > lostIn && rosters.of(shard).number() == roster;
   }
 
   public boolean votes(int shard) {
@@ -173,12 +169,12 @@ public final class LogSeats {
 
   /** Whether its answers may count towards a majority. */
   public boolean counts(int shard) {
-    return votes(shard) && !rosters.get(shard).isLeaver(self);
+    return votes(shard) && !rosters.of(shard).isLeaver(self);
   }
 
   /** Whether its merge is awaited, and would not hold up that of a vacancy's heir. */
   boolean isUrgent(int shard) {
-    Roster roster = rosters.get(shard);
+    Roster roster = rosters.of(shard);
     return isAwaited(shard) && !(votes(shard) && roster.voting() < roster.seats().size());
   }
 

@@ -2,18 +2,18 @@ package dev.troupe.log.time;
 
 import dev.troupe.process.NodeId;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Tells a seat that is silent from one whose answers wait behind each other. Asking that one again
- * would only add to what waits.
+ * would only add to what waits. Thread-safe.
  */
 public final class Silences {
   /** For so long at most do other answers excuse one that is missing. */
   private static final long LONGEST_EXCUSE_NANOS = Duration.ofMinutes(2).toNanos();
 
-  private final Map<NodeId, Long> lastAnswers = new HashMap<>();
+  private final Map<NodeId, Long> lastAnswers = new ConcurrentHashMap<>();
 
   /** Not for a refusal, which a seat can send while its disk hangs. */
   public void onAnswer(NodeId seat, long now) {

@@ -7,6 +7,7 @@ import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.Roster;
+import dev.troupe.log.time.Silences;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogQuestion;
 import dev.troupe.log.wire.LogReply;
@@ -32,7 +33,7 @@ class QuorumReadTest {
 
   private final ManualHost host = new ManualHost();
   private final Questions questions =
-      new Questions(host, new dev.troupe.cluster.protocol.HedgeBudget());
+      new Questions(host, new dev.troupe.cluster.protocol.HedgeBudget(), new Silences());
   private int results;
 
   @Test

@@ -52,8 +52,9 @@ final class GivenUpSeats {
       membership.destroy(dead);
       for (Machine machine : slow) {
         if (machine.isRunning()) {
-          Lag lag = machine.node().part(Lag.class);
-          lag.execute(() -> lag.holdViews(SLOW_FOR));
+          for (Lag<?> lag : Lags.of(machine.node()).both()) {
+            lag.execute(() -> lag.holdViews(SLOW_FOR));
+          }
         }
       }
       after(1_000, 12_000, () -> empty(slow.getFirst()));

@@ -6,7 +6,6 @@ import dev.troupe.cluster.protocol.Protocol;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
-import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
@@ -21,12 +20,12 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands between the log's protocol and its host, to reach orders of events that the network's
- * faults seldom do. It holds back one peer's messages, or the views, for many seconds while streams
- * stay open. It also slows the clock, so that no timeout hides what comes of that.
+ * Stands between one of the logs' protocols and its host, to reach orders of events that the
+ * network's faults seldom do. It holds back one peer's messages, or the views, for many seconds
+ * while streams stay open. It also slows the clock, so that no timeout hides what comes of that.
  */
-final class Lag implements Host<LogMessage>, Protocol<LogMessage> {
-  final LogProtocol protocol;
+final class Lag<P extends Protocol<LogMessage>> implements Host<LogMessage>, Protocol<LogMessage> {
+  final P protocol;
   private final Host<LogMessage> host;
   private final Map<NodeId, List<LogMessage>> held = new LinkedHashMap<>();
   private final List<NodeId> peers = new ArrayList<>();
@@ -36,7 +35,7 @@ final class Lag implements Host<LogMessage>, Protocol<LogMessage> {
   private long lastReading;
   private long now;
 
-  Lag(Host<LogMessage> host, int slowness, Function<Host<LogMessage>, LogProtocol> make) {
+  Lag(Host<LogMessage> host, int slowness, Function<Host<LogMessage>, P> make) {
     this.host = host;
     this.slowness = slowness;
     lastReading = host.nanoTime();

@@ -3,6 +3,9 @@ package dev.troupe.log.simulation;
 import static dev.troupe.cluster.simulation.Violation.check;
 
 import dev.troupe.cluster.membership.Membership;
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.LogRegistrar;
+import dev.troupe.cluster.protocol.Protocol;
 import dev.troupe.cluster.simulation.Fault;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Scenario;
@@ -12,6 +15,7 @@ import dev.troupe.cluster.simulation.membership.MembershipScenario;
 import dev.troupe.cluster.simulation.membership.Tenants;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.log.holder.OpenLog;
+import dev.troupe.log.protocol.HolderProtocol;
 import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.protocol.LogSettings;
 import dev.troupe.log.simulation.Lineage.Tenure;
@@ -27,7 +31,9 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +75,7 @@ public final class LogsScenario implements Scenario {
     this.simulation = simulation;
     settings = SavingNode.anySettings(simulation);
     slowness = simulation.pick(List.of(1, 20, 20));
-    disks = new DiskFaults(simulation, node -> node.part(Lag.class).protocol);
+    disks = new DiskFaults(simulation, node -> Lags.of(node).seats().protocol);
     Duration repairAfter = Duration.ofSeconds(simulation.pick(List.of(5, 10, 60)));
     var setup = new MembershipScenario.Setup(SHARDS, repairAfter, Duration.ofMillis(1), true);
     var tenants =
@@ -81,7 +87,7 @@ public final class LogsScenario implements Scenario {
 
           @Override
           public long settledView(SimulatedNode node) {
-            return node.part(Lag.class).protocol.settledView();
+            return Lags.of(node).seats().protocol.settledView();
           }
 
           @Override
@@ -141,10 +147,10 @@ public final class LogsScenario implements Scenario {
       this.node = node;
       this.name = name;
       lineage = lineages.get(name);
-      log = new OpenLog(node.part(Lag.class).protocol.holder, PREFIX + name, this);
+      log = new OpenLog(Lags.of(node).holding().protocol.holder, PREFIX + name, this);
       began = simulation.now();
       offsetOwed = hasRecords() ? transcripts.get(name).last() : 0;
-      node.part(Lag.class).execute(log::open);
+      Lags.of(node).holding().execute(log::open);
     }
 
     boolean isGone() {
@@ -160,7 +166,7 @@ public final class LogsScenario implements Scenario {
         value = ++lastValue;
         lineage.onProposed(Objects.requireNonNull(tenure), replaced, value);
         Bytes state = Bytes.copyOf(ByteBuffer.allocate(Long.BYTES).putLong(value).array());
-        node.part(Lag.class).execute(() -> commit(state));
+        Lags.of(node).holding().execute(() -> commit(state));
       }
     }
 
@@ -168,7 +174,7 @@ public final class LogsScenario implements Scenario {
       if (log.head().chain() instanceof Chain chain) {
         boolean saves = simulation.random().nextBoolean();
         copiesOwed = saves ? Group.HOMES : 2;
-        long now = node.part(Lag.class).protocol.retention.stamp();
+        long now = Lags.of(node).holding().protocol.retention.stamp();
         Chain next = transcripts.get(name).extend(chain, author, now);
         log.commit(log.head().withState(state).with(next), saves);
       } else {
@@ -247,26 +253,38 @@ public final class LogsScenario implements Scenario {
     long anyError = simulation.pick(List.of(0, 0, 0, 2_000, -2_000, -3_600_000));
     LongSupplier clockError =
         retention == null ? () -> anyError : retention.clockErrorOf(node, anyError);
-    node.install(
-        LogProtocol.NAME,
-        LogMessage.class,
-        host ->
-            new Lag(
-                host,
-                healed ? 1 : slowness,
-                lagging ->
-                    new LogProtocol(
-                        lagging,
-                        LogDisk.of(node.machine()),
-                        node.disk(),
-                        settings,
-                        () -> simulation.now() / 1_000_000 + clockError.getAsLong(),
-                        () -> node.part(Membership.class))));
+    LongSupplier wallMillis = () -> simulation.now() / 1_000_000 + clockError.getAsLong();
+    Supplier<LogRegistrar> registrar = () -> node.part(Membership.class);
+    Lag<HolderProtocol> holding =
+        install(
+            node,
+            HolderProtocol.NAME,
+            host -> new HolderProtocol(host, settings, wallMillis, registrar));
+    Lag<LogProtocol> seats =
+        install(
+            node,
+            LogProtocol.NAME,
+            host ->
+                new LogProtocol(
+                    host,
+                    holding.protocol,
+                    LogDisk.of(node.machine()),
+                    node.disk(),
+                    settings,
+                    wallMillis,
+                    registrar));
+    node.attach(new Lags(seats, holding));
     if (retention != null) {
       retention.onBoot(node);
     }
     membership.boot(node);
     node.part(Membership.class).useLogs();
+  }
+
+  private <P extends Protocol<LogMessage>> Lag<P> install(
+      SimulatedNode node, String name, Function<Host<LogMessage>, P> make) {
+    return node.install(
+        name, LogMessage.class, host -> new Lag<>(host, healed ? 1 : slowness, make));
   }
 
   @Override
@@ -307,10 +325,13 @@ public final class LogsScenario implements Scenario {
 
   private void lag() {
     if (!healed && !simulation.nodes().isEmpty()) {
-      Lag lag = simulation.pick(simulation.nodes()).part(Lag.class);
+      List<Lag<?>> both = Lags.of(simulation.pick(simulation.nodes())).both();
       Duration duration = Duration.ofMillis(simulation.random().nextInt(100, 15_000));
       boolean ofViews = simulation.random().nextInt(3) == 0;
-      lag.execute(ofViews ? () -> lag.holdViews(duration) : () -> lag.holdPeers(duration));
+      boolean ofOne = simulation.random().nextInt(3) == 0;
+      for (Lag<?> lag : ofOne ? List.<Lag<?>>of(simulation.pick(both)) : both) {
+        lag.execute(ofViews ? () -> lag.holdViews(duration) : () -> lag.holdPeers(duration));
+      }
     }
   }
 
@@ -320,7 +341,7 @@ public final class LogsScenario implements Scenario {
     healedAt = simulation.now();
     unproven.set(0, NAMES);
     writers.forEach(List::clear);
-    simulation.nodes().forEach(node -> node.part(Lag.class).heal());
+    simulation.nodes().forEach(node -> Lags.of(node).both().forEach(Lag::heal));
     if (givenUp != null) {
       givenUp.onHealed();
     }
@@ -341,7 +362,7 @@ public final class LogsScenario implements Scenario {
     }
     check(unproven.isEmpty(), "the logs %s take no commit", unproven);
     for (SimulatedNode node : simulation.nodes()) {
-      LogProtocol protocol = node.part(Lag.class).protocol;
+      LogProtocol protocol = Lags.of(node).seats().protocol;
       check(
           protocol.settledView() == node.view().orElseThrow().number(),
           "%s has not settled: %s",

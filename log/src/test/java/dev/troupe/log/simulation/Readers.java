@@ -55,7 +55,7 @@ final class Readers {
   void checkProgress() {
     View view = simulation.nodes().getFirst().view().orElseThrow();
     for (SimulatedNode node : simulation.nodes()) {
-      check(node.part(Lag.class).protocol.shardsInRepair() == 0, "%s still repairs", node);
+      check(Lags.of(node).seats().protocol.shardsInRepair() == 0, "%s still repairs", node);
     }
     List<Transcript> used = transcripts.stream().filter(it -> !it.isEmpty()).toList();
     used.stream()
@@ -79,7 +79,7 @@ final class Readers {
   }
 
   private void read(Transcript transcript, Runnable then) {
-    Lag node = simulation.pick(simulation.nodes()).part(Lag.class);
+    var node = Lags.of(simulation.pick(simulation.nodes())).seats();
     Fetch fetch = transcript.anyFetch();
     var result = new CompletableFuture<Reads.Found>();
     var _ =
@@ -93,7 +93,7 @@ final class Readers {
   }
 
   private void list(int shard) {
-    Lag node = simulation.pick(simulation.nodes()).part(Lag.class);
+    var node = Lags.of(simulation.pick(simulation.nodes())).seats();
     List<Transcript> owed =
         transcripts.stream().filter(it -> shardOf(it) == shard && !it.isEmpty()).toList();
     List<Long> lasts = owed.stream().map(Transcript::last).toList();

@@ -52,7 +52,7 @@ final class RetentionFaults {
   }
 
   void onBoot(SimulatedNode node) {
-    Lag lag = node.part(Lag.class);
+    var lag = Lags.of(node).holding();
     for (Transcript transcript : transcripts) {
       KeptLimits kept =
           isFaulty(node) ? new KeptLimits(1, 1) : areRaised ? KeptLimits.ALL : transcript.limits();
