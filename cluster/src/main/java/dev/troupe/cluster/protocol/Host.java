@@ -10,7 +10,8 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * The world, as one protocol sees it. Only {@link #execute} and {@link #nanoTime} are thread-safe.
+ * The world, as one protocol sees it. Only {@link #execute}, {@link #nanoTime}, {@link #replier}
+ * and {@link #wakeRounds} are thread-safe.
  */
 public interface Host<M> {
   /** A task that has not run yet. */
@@ -104,6 +105,9 @@ public interface Host<M> {
    * callbacks as a step. Pieces of work may overlap and finish in any order.
    */
   <T> void offload(Callable<T> work, Consumer<T> done, Consumer<Exception> failed);
+
+  /** The {@link Rounds} that are running have more to do. */
+  default void wakeRounds() {}
 
   /** Runs one round, and maybe more, until one finds nothing to do. */
   default <T> void offloadRounds(Rounds<T> rounds) {

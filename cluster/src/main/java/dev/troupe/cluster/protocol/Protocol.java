@@ -3,9 +3,12 @@ package dev.troupe.cluster.protocol;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One node's part in a protocol. Its host calls one method at a time, and none may block.
+ * One node's part in a protocol. Its host calls one method at a time, but for {@link #onArrival},
+ * and none may block.
  *
  * @param <M> a sealed interface of records
  */
@@ -26,6 +29,17 @@ public interface Protocol<M> {
    * Addressed}.
    */
   void onMessage(NodeId from, M message);
+
+  /**
+   * Offers a message that {@linkplain Addressed#skipsTheLine skips the line}, on the thread that
+   * has read it and beside any step. That is after its stream's {@link #onPeerUp}.
+   *
+   * @param message decodes it, once and on any thread. If it gives null, the stream ends
+   * @return whether it is taken. If not, it comes to {@link #onMessage}
+   */
+  default boolean onArrival(NodeId from, Supplier<@Nullable M> message) {
+    return false;
+  }
 
   /** A stream has opened. This precedes its messages. The peer need not be in the view yet. */
   default void onPeerUp(Member peer) {}

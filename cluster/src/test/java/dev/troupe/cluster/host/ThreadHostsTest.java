@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.protocol.Addressed;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Protocol;
 import dev.troupe.cluster.security.Security;
@@ -25,6 +26,8 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +35,8 @@ class ThreadHostsTest {
   record Note(String text) {}
 
   record Other(int number) {}
+
+  record Letter(String receiver, boolean skipsTheLine) implements Addressed {}
 
   private final List<Node> nodes = new ArrayList<>();
 
@@ -67,6 +72,8 @@ class ThreadHostsTest {
     final Host<M> host;
     final BlockingQueue<String> lines = new LinkedBlockingQueue<>();
 
+    volatile boolean takesArrivals;
+
     Diary(Host<M> host) {
       this.host = host;
       host.execute(() -> lines.add("first task"));
@@ -80,6 +87,11 @@ class ThreadHostsTest {
     @Override
     public void onMessage(NodeId from, M message) {
       lines.add(from.name() + " says " + message);
+    }
+
+    @Override
+    public boolean onArrival(NodeId from, Supplier<@Nullable M> message) {
+      return takesArrivals && lines.add(from.name() + " hurries " + message.get());
     }
 
     @Override
@@ -134,6 +146,34 @@ class ThreadHostsTest {
     here.expect("a says Note[text=self]");
     b.transport.close();
     here.expect("b down");
+  }
+
+  @Test
+  void anAddressedMessageReachesAnotherProtocolAndMayPassItsThreadBy() throws Exception {
+    var a = new Node("a");
+    var b = new Node("b");
+    var sender = a.install("sender", Letter.class);
+    var here = a.install("receiver", Letter.class);
+    var there = b.install("receiver", Letter.class);
+    connect(a, b);
+    sender.expect("start", "first task", "b up");
+    here.expect("start", "first task", "b up");
+    var urgent = new Letter("receiver", true);
+    var plain = new Letter("receiver", false);
+
+    sender.send(b, urgent);
+    there.expect("start", "first task", "a up", "a says " + urgent);
+
+    var blocked = new CompletableFuture<Boolean>();
+    there.host.execute(blocked::join);
+    there.takesArrivals = here.takesArrivals = true;
+    sender.send(b, plain);
+    sender.send(b, urgent);
+    sender.send(a, urgent);
+    there.expect("a hurries " + urgent);
+    here.expect("a hurries " + urgent);
+    blocked.complete(true);
+    there.expect("a says " + plain);
   }
 
   @Test

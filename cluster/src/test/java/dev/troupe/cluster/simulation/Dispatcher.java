@@ -32,7 +32,7 @@ final class Dispatcher implements Receiver {
     Input frame = new Input().wrap(bytes, offset, length);
     SimulatedHost<?> host = node.hosts.get(simulation.codec().decode(frame, String.class));
     if (host != null) {
-      host.deliver(stream.peer().id(), simulation.codec().decode(frame, Object.class));
+      host.deliver(stream, simulation.codec().decode(frame, Object.class));
     }
   }
 

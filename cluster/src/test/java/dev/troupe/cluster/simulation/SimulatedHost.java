@@ -51,7 +51,17 @@ final class SimulatedHost<M> implements Host<M> {
     return made;
   }
 
-  void deliver(NodeId from, Object message) {
+  void deliver(Stream stream, Object message) {
+    deliver(stream.peer().id(), message, streams.get(stream.peer().id()) == stream);
+  }
+
+  private void deliver(NodeId from, Object message, boolean isKnown) {
+    if (isKnown
+        && Addressed.skipsTheLine(message)
+        && protocol().onArrival(from, () -> messages.cast(message))) {
+      simulation.trace.step(simulation.now(), label, "takes", new From(from, message));
+      return;
+    }
     step("gets", new From(from, message), () -> protocol().onMessage(from, messages.cast(message)));
   }
 
@@ -100,7 +110,7 @@ final class SimulatedHost<M> implements Host<M> {
   public boolean send(NodeId to, Lane lane, M message) {
     if (to.equals(node.id())) {
       Objects.requireNonNull(node.hosts.get(Addressed.receiverOf(message, name)))
-          .deliver(to, message);
+          .deliver(to, message, true);
       return true;
     }
     Stream stream = streams.get(to);

@@ -43,6 +43,7 @@ public final class LogSeats {
   /** The shards that it is to merge for that reason. */
   private final BitSet owed = new BitSet();
 
+  private volatile Votes votes = Votes.NONE;
   private IntConsumer fetchBlocks = _ -> {};
 
   /** Seats that were taken in this view or earlier were those of a store that is lost. */
@@ -70,6 +71,18 @@ public final class LogSeats {
       doubted.set(shard, doubted.get(shard) && sitsIn(shard));
       homes.set(shard, rosters.of(shard).homes().stream().anyMatch(it -> it.node().equals(self)));
     }
+    publishVotes();
+  }
+
+  /** As of now, for any thread. A change shows here before any job that follows from it is made. */
+  Votes votes() {
+    return votes;
+  }
+
+  private void publishVotes() {
+    var voting = new BitSet();
+    IntStream.range(0, shards()).filter(this::votes).forEach(voting::set);
+    votes = new Votes(rosters, voting, homes);
   }
 
   /** {@code task} is given each shard that has merged, and must lead to {@link #onWhole}. */
@@ -125,6 +138,7 @@ public final class LogSeats {
   /** It has answered under no later roster than its view's, so a renewal fences off all of them. */
   public void onStoreLost() {
     lostIn = view == null ? 0 : view.number();
+    publishVotes();
     renew.run();
   }
 
@@ -184,6 +198,7 @@ public final class LogSeats {
     }
     merged[shard] = Math.max(merged[shard], roster);
     owed.clear(shard);
+    publishVotes();
     fetchBlocks.accept(shard);
   }
 

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -41,6 +43,12 @@ final class JobQueues {
 
   private final List<Queue> queues = Arrays.stream(JobPriority.values()).map(Queue::new).toList();
   private final LongSupplier nanoTime;
+
+  /** Commits that have yet to join their queue. They are handed in without the lock. */
+  private final ConcurrentLinkedQueue<Job<Heads, ?>> offered = new ConcurrentLinkedQueue<>();
+
+  private final AtomicInteger offeredCount = new AtomicInteger();
+  private long commitsSoFar;
   private long lastNumber;
   private long lastCommitAt;
   private long lastBatchAt;
@@ -64,15 +72,49 @@ final class JobQueues {
       Function<Heads, T> work,
       Consumer<T> done,
       Runnable failed) {
+    takeOffered();
     Queue queue = queueOf(priority);
     if (queue.jobs.size() >= Job.MOST_WAITING) {
       return false;
     }
-    long now = nanoTime.getAsLong();
-    lastCommitAt = priority == JobPriority.COMMIT ? now : lastCommitAt;
-    queue.jobs.add(new Numbered(++lastNumber, new Job<>(now, asker, work, done, failed)));
+    append(queue, new Job<>(nanoTime.getAsLong(), asker, work, done, failed));
     queue.publish();
     return true;
+  }
+
+  /** The same for a commit. It takes no lock, so the network's thread may call it. */
+  <T> boolean offerCommit(Function<Heads, T> work, Consumer<T> done, Runnable failed) {
+    if (offeredCount.get() + queueOf(JobPriority.COMMIT).size >= Job.MOST_WAITING) {
+      return false;
+    }
+    offeredCount.incrementAndGet();
+    return offered.add(new Job<>(nanoTime.getAsLong(), null, work, done, failed));
+  }
+
+  private void takeOffered() {
+    Queue commits = queueOf(JobPriority.COMMIT);
+    int before = commits.jobs.size();
+    while (offered.poll() instanceof Job<Heads, ?> job) {
+      append(commits, job);
+    }
+    if (commits.jobs.size() > before) {
+      offeredCount.addAndGet(before - commits.jobs.size());
+      commits.publish();
+    }
+  }
+
+  private void append(Queue queue, Job<Heads, ?> job) {
+    if (queue.priority == JobPriority.COMMIT) {
+      lastCommitAt = job.since;
+      commitsSoFar++;
+    }
+    queue.jobs.add(new Numbered(++lastNumber, job));
+  }
+
+  /** How many were ever added or offered. */
+  synchronized long commitsSoFar() {
+    takeOffered();
+    return commitsSoFar;
   }
 
   /** Its jobs fail, unless they have begun. */
@@ -83,16 +125,19 @@ final class JobQueues {
   }
 
   synchronized boolean isEmpty() {
+    takeOffered();
     return queues.stream().allMatch(queue -> queue.jobs.isEmpty());
   }
 
-  QueueLoad loadOf(JobPriority priority) {
+  synchronized QueueLoad loadOf(JobPriority priority) {
+    takeOffered();
     Queue queue = queueOf(priority);
     return queue.gauge.load(nanoTime.getAsLong());
   }
 
   /** How long jobs that no batch would take now have yet to wait. */
   synchronized Duration pause() {
+    takeOffered();
     long until = queueOf(JobPriority.COMMIT).jobs.isEmpty() ? pausedUntil : gathersUntil;
     return Duration.ofNanos(Math.max(0, until - nanoTime.getAsLong()));
   }
@@ -114,6 +159,7 @@ final class JobQueues {
   }
 
   private List<Queue> ready(long now) {
+    takeOffered();
     boolean isQuiet = now - lastCommitAt >= QUIET_AFTER_NANOS;
     if (isQuiet || now - pausedUntil > LONGEST_SLICE_NANOS) {
       pausedUntil = isQuiet ? now : now - LONGEST_SLICE_NANOS;
@@ -172,6 +218,7 @@ final class JobQueues {
   }
 
   synchronized void failAll() {
+    takeOffered();
     for (Queue queue : queues) {
       while (queue.jobs.poll() instanceof Numbered next) {
         next.job().failed.run();
@@ -252,7 +299,10 @@ final class JobQueues {
     Slice(Queue queue, long mostJobs, long nanos) {
       this.queue = queue;
       this.nanos = nanos;
-      jobs = queue.jobs.stream().limit(mostJobs).toList();
+      jobs =
+          queue.jobs.size() <= mostJobs
+              ? new ArrayList<>(queue.jobs)
+              : queue.jobs.stream().limit(mostJobs).toList();
     }
 
     @Nullable Numbered next() {
@@ -264,6 +314,7 @@ final class JobQueues {
     final JobPriority priority;
     final Deque<Numbered> jobs = new ArrayDeque<>();
     final QueueGauge gauge = new QueueGauge();
+    volatile int size;
 
     Queue(JobPriority priority) {
       this.priority = priority;
@@ -274,6 +325,7 @@ final class JobQueues {
     }
 
     void publish() {
+      size = jobs.size();
       gauge.set(jobs.size(), jobs.isEmpty() ? 0 : jobs.element().job().since);
     }
   }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +85,11 @@ final class Lag<P extends Protocol<LogMessage>> implements Host<LogMessage>, Pro
     } else {
       protocol.onMessage(from, message);
     }
+  }
+
+  @Override
+  public boolean onArrival(NodeId from, Supplier<@Nullable LogMessage> message) {
+    return !held.containsKey(from) && protocol.onArrival(from, message);
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.LogService;
+import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogOperation;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -59,6 +60,20 @@ class SteadyStoriesTest extends RecordsStories {
 
     logs.forEach(log -> append(log, 10));
     simulation.runFor(ofSeconds(2));
+
+    assertThat(logs).allMatch(log -> log.tip().last() == START + 1);
+  }
+
+  /** D2000. */
+  @Test
+  void commitsWaitOnlyOnceForAZoneThatFallsSilent() {
+    start(9);
+    List<HeldLog> logs = openMany(1_000);
+    simulation.runFor(ofSeconds(5));
+
+    simulation.network().isolate(cluster.machine(2), cluster.machine(5), cluster.machine(8));
+    logs.forEach(log -> append(log, 10));
+    simulation.runFor(LogTiming.SOONEST_STALL.plus(LogTiming.SLOWEST_RETRY).plusMillis(100));
 
     assertThat(logs).allMatch(log -> log.tip().last() == START + 1);
   }
