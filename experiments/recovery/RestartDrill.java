@@ -7,6 +7,7 @@ import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.process.WorkClass;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Hooks;
+import dev.troupe.tidewire.chat.session.ChatParts;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Event;
@@ -53,9 +54,9 @@ public final class RestartDrill {
     node.awaitReady(Duration.ofMinutes(5));
     var chat = new Chat(node, new RestartLimit(3, Duration.ofSeconds(5)), Chat.KEEP_POSTS, Hooks.none());
     say("ready");
-    var field = Chat.class.getDeclaredField("rooms");
+    var field = Chat.class.getDeclaredField("parts");
     field.setAccessible(true);
-    var topics = (EntityTopics<?, Post>) field.get(chat);
+    var topics = (EntityTopics<?, Post>) ((ChatParts) field.get(chat)).rooms();
     switch (mode) {
       case "fill" -> {
         chat.whenMembersAreListed().join();

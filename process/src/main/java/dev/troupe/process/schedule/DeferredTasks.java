@@ -40,6 +40,7 @@ final class DeferredTasks {
   private final Waves signals = new Waves();
   private final Waves recovery = new Waves();
   private final int firstSlot;
+  private final Rush rush = new Rush(System.nanoTime());
 
   // The watchdog writes these five.
   private long backlogSeenAt = System.nanoTime() - BETWEEN_CROWDS_NANOS;
@@ -66,14 +67,15 @@ final class DeferredTasks {
 
   /** Whether so many wait that the node is in a recovery, and short of CPU. */
   boolean hasBacklog() {
-    return signals.size.sum() + recovery.size.sum() >= BACKLOG;
+    return signals.size() + recovery.size() >= BACKLOG;
   }
 
-  /** For the watchdog, in each tick. Returns whether a crowd waits, and is not yet starved. */
+  /** For the watchdog, in each tick. Returns whether a {@link Rush} has just begun. */
   boolean onLook(long now) {
     boolean goesOn = now - backlogSeenAt < BETWEEN_BACKLOGS_NANOS;
     boolean isOfOneCrowd = now - backlogSeenAt < BETWEEN_CROWDS_NANOS;
-    if (hasBacklog()) {
+    boolean hasBacklog = hasBacklog();
+    if (hasBacklog) {
       crowdBegan = isOfOneCrowd ? crowdBegan : now;
       backlogBegan = goesOn ? backlogBegan : now;
       backlogSeenAt = now;
@@ -84,7 +86,7 @@ final class DeferredTasks {
     if (isPressing != (isStarved || (goesOn && now - backlogBegan > PRESSING_AFTER_NANOS))) {
       isPressing = !isPressing;
     }
-    return isOfOneCrowd && !isStarved;
+    return rush.onLook(now, signals.added.sum() + recovery.added.sum(), hasBacklog);
   }
 
   /** How many times as long as live work these tasks get, on a slot that takes them. */
@@ -135,7 +137,8 @@ final class DeferredTasks {
     private static final long PRECISION_NANOS = 1_000_000;
 
     private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
-    private final LongAdder size = new LongAdder();
+    private final LongAdder added = new LongAdder();
+    private final LongAdder taken = new LongAdder();
     private volatile long waveBegan = System.nanoTime();
     private volatile long lastTask = waveBegan;
 
@@ -145,14 +148,14 @@ final class DeferredTasks {
         waveBegan = now;
       }
       noteTaskAt(now);
-      size.increment();
+      added.increment();
       tasks.add(task);
     }
 
     @Nullable Task poll() {
       Task task = tasks.poll();
       if (task != null) {
-        size.decrement();
+        taken.increment();
         noteTaskAt(System.nanoTime());
       }
       return task;
@@ -160,6 +163,12 @@ final class DeferredTasks {
 
     boolean isEmpty() {
       return tasks.isEmpty();
+    }
+
+    /** It may be too low while tasks come and go. */
+    long size() {
+      long before = added.sum();
+      return before - taken.sum();
     }
 
     boolean isOverdue() {
