@@ -12,4 +12,6 @@ open module dev.troupe.topics {
       dev.troupe.node;
   exports dev.troupe.topics.runtime to
       dev.troupe.node;
+  exports dev.troupe.topics.submit to
+      dev.troupe.node;
 }

@@ -24,6 +24,7 @@ import dev.troupe.state.StateMetrics;
 import dev.troupe.state.service.StateService;
 import dev.troupe.topics.owner.TopicFlow;
 import dev.troupe.topics.runtime.TopicsService;
+import dev.troupe.topics.submit.Limit;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -74,6 +75,7 @@ public final class Meters implements MeterBinder {
     logs(new Source<>(registry, subject.log()::load));
     topics(new Source<>(registry, subject.topics()::counts));
     exports(registry);
+    refusals(registry);
     disk(registry);
     subject.meters().bindTo(registry);
   }
@@ -216,6 +218,13 @@ public final class Meters implements MeterBinder {
     topics.gauge("topics.requests.open", TopicsService.Counts::submissions);
     topics.gauge("topics.requests.bytes", TopicsService.Counts::requestedBytes);
     topics.counter("topics.refused", TopicsService.Counts::refused);
+  }
+
+  private void refusals(MeterRegistry registry) {
+    var topics = new Source<>(registry, subject::topics);
+    for (Limit limit : Limit.values()) {
+      topics.counter("topics.limited", it -> it.refusedBy(limit), "limit", TagValues.of(limit));
+    }
   }
 
   private void disk(MeterRegistry registry) {

@@ -37,6 +37,7 @@ import dev.troupe.topics.owner.WriteBudget;
 import dev.troupe.topics.relay.HeadRequest;
 import dev.troupe.topics.relay.RelayKind;
 import dev.troupe.topics.relay.RelayTable;
+import dev.troupe.topics.submit.Limit;
 import dev.troupe.topics.submit.Submissions;
 import dev.troupe.topics.time.TopicTiming;
 import dev.troupe.topics.wire.TopicLinks;
@@ -308,6 +309,11 @@ public final class TopicsService implements PubSub, AutoCloseable {
         parts.admission().bytesInFlight(),
         parts.submissions().refusedCount(),
         parts.store().allocatedBytes());
+  }
+
+  /** How many requests a limit has refused on this node, wherever they were made. */
+  public long refusedBy(Limit limit) {
+    return parts.submissions().log().countOf(limit);
   }
 
   /** It visits every topic that this node owns. */
