@@ -43,6 +43,10 @@ final class Session implements Receiver, HeldFrames.Owner {
   private static final long DUE_AFTER_ENDING =
       Duration.ofMillis(4900).minus(ProcessTiming.BEFORE_THE_WARNING).toNanos();
 
+  /** And what is left of them when the true signal is sent, at the latest. */
+  private static final long DUE_AFTER_THE_WAIT =
+      Duration.ofMillis(4900).minus(ProcessTiming.AFTER_THE_END).toNanos();
+
   final Peer peer;
   final NodeId node;
   final long openedAt;
@@ -329,20 +333,31 @@ final class Session implements Receiver, HeldFrames.Owner {
 
   /** Stands in for the true signal if a cut holds that up. */
   private void signalInTime(SessionControl.Ending ending) {
-    SessionControl signal =
-        ending.to() == 0
-            ? new SessionControl.Down(ending.from(), Reason.NO_CONNECTION)
-            : new SessionControl.LinkBroken(
-                ending.from(), ending.to(), Reason.NO_CONNECTION, false);
-    Runnable standIn =
-        () -> {
-          if (untoldEnds.contains(ending)) {
-            onControl(signal);
-          }
-        };
     untoldEnds.add(ending);
-    long left = Math.max(0, DUE_AFTER_ENDING - stream.lag());
-    peers.engine.clock().after(left, () -> peers.engine.execute(standIn));
+    standInAfter(Math.max(0, DUE_AFTER_ENDING - stream.lag()), ending);
+  }
+
+  private void standInAfter(long nanos, SessionControl.Ending ending) {
+    peers.engine.clock().after(nanos, () -> peers.engine.execute(() -> standIn(ending)));
+  }
+
+  /**
+   * The first deadline errs on the early side, by as much as the stream lagged. Each later answer
+   * shows that the true signal had not been sent by then, and so that the end came later.
+   */
+  private void standIn(SessionControl.Ending ending) {
+    if (!untoldEnds.contains(ending)) {
+      return;
+    }
+    long left = DUE_AFTER_THE_WAIT - stream.unaccountedFor();
+    if (left > 0) {
+      standInAfter(left, ending);
+    } else if (ending.to() == 0) {
+      onControl(new SessionControl.Down(ending.from(), Reason.NO_CONNECTION));
+    } else {
+      onControl(
+          new SessionControl.LinkBroken(ending.from(), ending.to(), Reason.NO_CONNECTION, false));
+    }
   }
 
   private void onDropped(SessionControl.Dropped dropped) {

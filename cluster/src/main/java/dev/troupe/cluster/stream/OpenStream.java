@@ -151,6 +151,11 @@ final class OpenStream implements Stream {
     return network.nanoTime() - roundTrips.caughtUpAt();
   }
 
+  @Override
+  public long unaccountedFor() {
+    return network.nanoTime() - roundTrips.lastCaughtUpAt();
+  }
+
   long gathering() {
     return Arrays.stream(inboxes).mapToLong(StreamInbox::gathering).sum();
   }

@@ -28,7 +28,7 @@ final class RoundTrips {
   /** Each says that the peer queued all frames beyond its position after its time. */
   private final ArrayDeque<Mark> echoed = new ArrayDeque<>(0);
 
-  private long caughtUpAt;
+  private volatile long caughtUpAt;
 
   RoundTrips(StreamOutbox outbox, StreamInbox inbox, long now) {
     caughtUpAt = now;
@@ -57,6 +57,11 @@ final class RoundTrips {
     return caughtUpAt;
   }
 
+  /** From any thread. All live frames that the peer had queued by this time have been delivered. */
+  long lastCaughtUpAt() {
+    return caughtUpAt;
+  }
+
   private void catchUp() {
     while (!echoed.isEmpty() && echoed.getFirst().position() < inbox.delivered()) {
       caughtUpAt = echoed.removeFirst().since();
@@ -64,6 +69,7 @@ final class RoundTrips {
   }
 
   void tick(long now) {
+    catchUp();
     long acknowledged = outbox.acknowledged();
     while (!outward.isEmpty() && outward.getFirst().position() <= acknowledged) {
       homeward.addLast(new Mark(outward.removeFirst().since(), peersNewestFrame));

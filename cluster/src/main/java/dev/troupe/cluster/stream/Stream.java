@@ -42,6 +42,14 @@ public interface Stream {
   }
 
   /**
+   * From any thread: a live frame that has yet to be delivered was queued at most this many
+   * nanoseconds ago.
+   */
+  default long unaccountedFor() {
+    return Long.MAX_VALUE;
+  }
+
+  /**
    * Whether the peer has not been heard for half of a {@linkplain Receiver#onLongSilence long
    * silence}.
    */

@@ -15,6 +15,7 @@ import dev.troupe.process.spi.Caller;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -74,14 +75,14 @@ final class KeptHandle<M> extends AbstractHandle<M> implements Kept<M> {
   @Override
   public CompletableFuture<Boolean> moveTo(String node) {
     Objects.requireNonNull(node, "node");
-    return yesOrNo("move", then -> protocol().locator.move(name(), node, then));
+    return yesOrNo("move", AfterOwnEnd::of, then -> protocol().locator.move(name(), node, then));
   }
 
   /** An earlier message or monitor that the stop had overtaken would start the process again. */
   @Override
   public CompletableFuture<Boolean> stop() {
     CompletableFuture<?> earlier = whenStopIsDue();
-    return yesOrNo("stop", then -> after(earlier, () -> protocol().locator.stop(name(), then)));
+    return yesOrNo("stop", AfterOwnEnd::ofItsStop, then -> after(earlier, () -> protocol().locator.stop(name(), then)));
   }
 
   /** From within the protocol. */
@@ -95,7 +96,7 @@ final class KeptHandle<M> extends AbstractHandle<M> implements Kept<M> {
 
   /** Both requests end the process, which may be the very one that is asking. */
   private CompletableFuture<Boolean> yesOrNo(
-      String action, Consumer<Consumer<Optional<Boolean>>> retryLoop) {
+      String action, BiFunction<Pid<?>, CompletableFuture<Boolean>, CompletableFuture<Boolean>> ifOwn, Consumer<Consumer<Optional<Boolean>>> retryLoop) {
     CompletableFuture<Boolean> result =
         request(
             request ->
@@ -104,7 +105,7 @@ final class KeptHandle<M> extends AbstractHandle<M> implements Kept<M> {
                         answer.ifPresentOrElse(
                             request::succeed, () -> fail(request, action, Reason.NO_CONNECTION))));
     return Caller.currentProcess() instanceof AnyPid<?> caller && isHeldBy(caller)
-        ? AfterOwnEnd.of(caller, result)
+        ? ifOwn.apply(caller, result)
         : result;
   }
 

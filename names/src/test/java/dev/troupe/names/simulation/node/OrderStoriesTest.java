@@ -311,6 +311,21 @@ class OrderStoriesTest {
     assertEndIsToldInTime(ofSeconds(-1), ofMillis(500), Reason.SENDS_DROPPED);
   }
 
+  /** N1970. The stream is as far behind as that of a starved node when the warning comes. */
+  @Test
+  void aWarningThatCameLateHidesNoTrueReasonOnceTheStreamHasCaughtUp() {
+    Network network = cluster.simulation().network();
+    List<Machine> others = IntStream.range(1, 7).mapToObj(cluster::machine).toList();
+    var sides = List.of(List.of(cluster.machine(0)), others);
+    cluster
+        .simulation()
+        .after(ofMillis(1_200), () -> cluster.simulation().after(ofMillis(2_200), network.cut(sides)::heal));
+    var _ = endWithALookUpOpen(ofSeconds(3), ofSeconds(-3));
+    cluster.simulation().runFor(ofSeconds(5));
+
+    assertThat(heard).containsExactly(Reason.SENDS_DROPPED, Reason.SENDS_DROPPED);
+  }
+
   /** N1056. */
   @Test
   void aWatcherThatComesDuringThatWaitIsToldWithinFiveSecondsToo() {
@@ -352,6 +367,10 @@ class OrderStoriesTest {
 
   /** A process on n0 sends by name and ends, just as n0 loses all nodes but that of its watcher. */
   private Pid<Object> endWithALookUpOpen(Duration watchedAfter) {
+    return endWithALookUpOpen(ofSeconds(1), watchedAfter);
+  }
+
+  private Pid<Object> endWithALookUpOpen(Duration beforeTheEnd, Duration watchedAfter) {
     var room = cluster.node(0).kept("room", "a");
     Pid<Object> sender =
         cluster
@@ -362,7 +381,6 @@ class OrderStoriesTest {
                   room.send("farewell");
                   self.stop(Reason.NORMAL);
                 });
-    Duration beforeTheEnd = ofSeconds(1);
     cluster
         .simulation()
         .after(beforeTheEnd.plus(watchedAfter), () -> watchAndLinkFromNode1(sender));
