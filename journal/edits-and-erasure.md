@@ -39,6 +39,20 @@ An unread count is still a difference of offsets above the last notice. Below it
 
 The server API can post for anybody anywhere, and a record forgets all but 1,000 former rooms. An index of authors would cost each post a write, so erasing a user reads every room. It reads from the disks and wakes only the rooms that have something to delete.
 
+## Requests that come late
+
+No node can tell a request that a proxy has held from a fresh one ([W1854](bugs/W1854-a-held-erasure-takes-later-posts.md)). So the first request must destroy nothing, and fetch something that bounds the second.
+
+| Option | What stands against it |
+| --- | --- |
+| A position, and a `Reviser.clear` through it | An amendment cuts only at its own offset, so the stored format and the `erased` notice would change. A user's erasure has no one position, and limits have none at all |
+| A clear that does nothing once that position is cut | It serves a room's posts alone. A delayed run can read a head between another run's last cut and its 204 |
+| A time | A slow clock keeps posts that must go |
+| A stored generation for each erasure | It stays for good, and a long search would still begin anew on each node |
+| **A tag in the memory of one entity, which also runs the erasure** | A second round trip, and a death or move of that entity begins the erasure anew |
+
+A lost tag is a refused tag, so nothing need be stored. The first answer is 428 and not 202, so that a caller who knows no tags cannot take it for success.
+
 ## Room on the disks
 
 A seat's count for each log would have needed the store's help. A node now tells only how large it lets a log grow, which is three times what it has free. A holder knows what its log has ever held, and asks for the oldest block only once that would be too much. Deleting the noisy room's oldest posts instead would have broken its retention.

@@ -682,7 +682,7 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [W1223](W1223-the-last-posts-of-a-stay-never-come.md). The last posts of a stay never come while agreed reads are stuck
 - [W1224](W1224-the-pass-over-lists-reads-a-record-for-each-room.md). The pass over the lists of members reads a user's whole record for each of its rooms
 - [N1163](N1163-an-idle-stop-after-a-move-loses-mail.md). A stop for idleness in the callback of the entity's own move loses messages
-- [N1164](N1164-an-old-idle-callback-holds-senders-back.md). An old callback of `onIdle` holds senders back for ever (open)
+- [N1164](N1164-an-old-idle-callback-holds-senders-back.md). An old callback of `onIdle` holds senders back for ever
 - [D1165](D1165-a-long-scheduled-run-hands-a-job-over-late.md). A job that a long `@Scheduled` run hands over at its end loses the node
 - [R1166](R1166-a-test-stops-a-child-that-has-not-begun.md). A test of supervisors may stop a child that has not begun to start
 - [D1081](D1081-a-node-with-a-full-disk-cannot-start.md). A node whose disk is full exits at its start (*open*)
@@ -736,9 +736,10 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [W1851](W1851-an-erasure-goes-on-after-its-204.md). An erasure goes on after its 204
 - [W1852](W1852-an-erasure-runs-after-a-long-wait.md). An erasure runs after a long wait
 - [W1853](W1853-a-delete-ignores-part-of-its-request.md). A `DELETE` ignores part of its request
-- [W1854](W1854-a-held-erasure-takes-later-posts.md). An erasure that a proxy has held takes later posts (*open*)
+- [W1854](W1854-a-held-erasure-takes-later-posts.md). An erasure that a proxy has held takes later posts
 - [W1855](W1855-a-stranger-stays-by-trickling.md). A stranger stays for 85 minutes by trickling
+- [W2150](W2150-an-erasure-behind-a-balancer-never-ends.md). An erasure behind a balancer never ends
 - [T1850](T1850-listing-topics-throws-before-the-logs-are-in-use.md). Listing a shard's topics throws before the logs are in use
 - [D1940](D1940-an-erased-text-stays-where-its-run-was-cut.md). An erased text stays where its run was before it was cut
-- [N1970](N1970-a-watcher-gets-no-connection-on-saturated-cores.md). A watcher gets `NO_CONNECTION` on saturated cores (*open*)
 - [D2000](D2000-commits-wait-again-and-again-for-a-silent-zone.md). Commits wait again and again for a silent zone
+- [N1970](N1970-a-watcher-gets-no-connection-on-saturated-cores.md). A watcher gets `NO_CONNECTION` on saturated cores

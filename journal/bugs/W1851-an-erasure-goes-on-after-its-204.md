@@ -8,6 +8,6 @@
 
 **Other options.** A user's erasure cannot note the head of every room before it answers. A bound by time would rest on the nodes' clocks, and keep posts that must go. Neither was built.
 
-**Left open.** [W1854](W1854-a-held-erasure-takes-later-posts.md).
+**Replaced** by the fix of [W1854](W1854-a-held-erasure-takes-later-posts.md), which this left open. `Askers` and its three tests went with it.
 
 **Test.** `LateErasureTest`. Its three cases under this id failed with the check for an asker switched off.

@@ -1,9 +1,20 @@
 # W1854. An erasure that a proxy has held takes later posts
 
-*Open.* **Found by** reading.
+**Found by** reading. It was never released.
 
-**Cause.** A node cannot tell a request that a proxy has held, or whose abandonment it hides, from one that is still wanted. Such an erasure, edit or change of retention can run after its repeat was answered. By reading, so can one step of an erasure that was under way when its caller closed the connection, or whose answer had timed out.
+**Cause.** A node cannot tell a request that a proxy has held, or whose abandonment it hides, from one that is still wanted. Such an erasure, edit or change of retention could run after its repeat was answered. So could one step of an erasure that was under way when its caller closed the connection, or whose answer had timed out.
 
-**A cure** needs a bound in the request, such as a position through which to erase, and a `Reviser.clear` that takes one.
+**Fix.** [The options](../edits-and-erasure.md#requests-that-come-late) are with the design.
 
-**Test.** `LateErasureTest#anErasureThatAProxyHasHeldSparesLaterPosts`.
+| What comes late | What stops it |
+| --- | --- |
+| An erasure | One entity runs it (`Eraser`), and only for a tag that it has given. The tag changes when the run ends |
+| A step of an earlier run | It reads its target, has its entity vouch, and then names just that: numbers, a record's version, a promise, or the room's `Turn` |
+| A change of retention | It needs the room's `Turn`, which each such change and each clearing uses up |
+| An edit | It must have a key, as both clients' edits always had |
+
+**What stays.** A late step can still close an erased user's new connections, or refuse a post that is being checked. Its client is told of both. An edit or an erasure that was given up and never repeated may still take effect, like any request without an answer.
+
+**Cost.** One more round trip. An erasure now goes on without its caller, until its entity has been idle for ten minutes.
+
+**Test.** `LateErasureTest`. `anErasureThatAProxyHasHeldSparesLaterPosts` was marked, and now covers all four erasures, with and without a tag. `soDoesADelayedStepOfAnEarlierRun` holds up each step in turn, and fails with the planted `erasure-out-of-turn`.

@@ -47,11 +47,14 @@ export async function cluster(n, args = [], settings = process.env.SETTINGS ?? "
   log("ready");
   return all;
 }
-export async function api(i, method, path, body, ms = 40000) {
+export async function api(i, method, path, body, ms = 40000, tag) {
   try {
-    const r = await fetch(`http://127.0.0.1:${8180 + i}/v1${path}`, {method, headers: {authorization: `Bearer ${KEY}`},
+    const r = await fetch(`http://127.0.0.1:${8180 + i}/v1${path}`, {method, headers: {authorization: `Bearer ${KEY}`, ...tag ? {"if-match": tag} : {}},
       body: typeof body === "string" ? body : JSON.stringify(body), signal: AbortSignal.timeout(ms)});
-    const text = await r.text();
+    const text = await r.text(), offered = r.headers.get("etag");
+    // An erasure or a change of retention goes on until it has its last answer, at each node in turn. A member's tags are left to the case.
+    const running = Object.keys(nodes).map(Number).filter(k => nodes[k].exitCode === null && nodes[k].signalCode === null), next = running.find(k => k > i) ?? running[0];
+    if (!path.includes("/members/") && (offered || r.status === 202)) return await api(next, method, path, body, ms, offered ?? tag);
     return {status: r.status, ...(text ? JSON.parse(text) : {})};
   } catch (e) { return {status: 0, message: String(e.cause ?? e)}; }
 }

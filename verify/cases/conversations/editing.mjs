@@ -16,8 +16,7 @@ async function time(what, count, work) {
   log(`${what}: the first took ${first.toFixed(1)} ms, the median ${at(0.5)}, the slowest 1% ${at(0.99)}`);
 }
 async function erase(path) {
-  let answer = await api(1, "DELETE", path);
-  while (answer.status === 202) answer = await api(1, "DELETE", `${path}?job=${answer.job}`);
+  const answer = await api(1, "DELETE", path);
   if (answer.status !== 204) faults.push(`${path}: ${answer.status}`);
 }
 
@@ -29,7 +28,7 @@ const ada = client("ada", 2, {framesPerSecond: 45}), spread = k => numbers[(k * 
 
 await time("a post", EDITS, k => post(k, "large", "bob"));
 await time("a page of history", 50, () => must(1, "GET", "/rooms/large/posts"));
-await time("an edit of an old post", EDITS, k => must(1, "PUT", `/rooms/large/posts/${spread(k)}`, {text: `edit ${k}`}));
+await time("an edit of an old post", EDITS, k => must(1, "PUT", `/rooms/large/posts/${spread(k)}`, {text: `edit ${k}`, key: `edit ${k}`}));
 await time("a deletion", EDITS, k => must(1, "DELETE", `/rooms/large/posts/${spread(k + EDITS)}`));
 await time("a page of history behind those", 50, () => must(1, "GET", "/rooms/large/posts"));
 await time("a list of conversations", 20, () => ada.conversations());

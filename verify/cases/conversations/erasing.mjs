@@ -57,8 +57,7 @@ function forget(room, isGone) {
 }
 async function erase(path) {
   const began = Date.now();
-  let answer = await api(1, "DELETE", path);
-  while (answer.status === 202) answer = await api(1, "DELETE", `${path}?job=${answer.job}`);
+  const answer = await api(1, "DELETE", path);
   if (answer.status !== 204) faults.push(`${path}: ${JSON.stringify(answer)}`);
   return Date.now() - began;
 }

@@ -48,7 +48,9 @@ export async function api(i, method, path, body, ms = 40000, tag) {
     const r = await fetch(`http://127.0.0.1:${8180 + i}/v1${path}`, {method, headers: {authorization: `Bearer ${KEY}`, ...tag ? {"if-match": tag} : {}},
       body: typeof body === "string" ? body : JSON.stringify(body), signal: AbortSignal.timeout(ms)});
     const text = await r.text();
-    if (r.status === 428) return await api(i, method, path, body, ms, r.headers.get("etag"));
+    const offered = r.headers.get("etag"), needsNew = r.status === 412 && offered && !path.includes("/members/");
+    if (r.status === 428 || needsNew) return await api(i, method, path, body, ms, offered);
+    if (r.status === 202) return await api(i, method, path, body, Math.max(ms, 30000), tag);
     return {status: r.status, ...(text ? JSON.parse(text) : {})};
   } catch (e) { return {status: 0, message: String(e.cause ?? e)}; }
 }

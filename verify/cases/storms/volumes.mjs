@@ -21,10 +21,9 @@ const sumOf = text => crypto.createHash("md5").update(text).digest("hex");
 const rooms = range(ROOMS).map(() => new Map()), goneAt = new Map();
 async function insist(method, path, body) {
   for (let tries = 1; ; tries++, n.retries++, await sleep(300)) {
-    const i = any(all); let r = await api(i, method, path, body, 8000);
-    while (r.status === 202) r = await api(i, method, `${path}${path.includes("?") ? "&" : "?"}job=${r.job}`, body, 30000);
+    const r = await api(any(all), method, path, body, 8000);
     if (r.status >= 200 && r.status < 300) return {...r, tries};
-    if (r.status === 404 && method === "DELETE" && tries > 1 && !r.job) return {tries};
+    if (r.status === 404 && method === "DELETE" && tries > 1) return {tries};
     if (r.status >= 400 && r.status < 500 && ![408, 409, 412, 429].includes(r.status) && !(r.status === 404 && path.includes("?"))) return violation("refused", method, path, r), {tries, isRefused: true};
   }
 }
@@ -32,11 +31,11 @@ async function work(k) {
   const posts = rooms[k], path = `/rooms/r${k}/posts`, roll = isRevising && posts.size > 5 && k % 4 ? Math.random() : 1;
   const [number, post] = any([...posts]) ?? [], forget = it => { goneAt.set(posts.get(it).tag, Date.now()); posts.delete(it); };
   const besideAnEdit = async removal => { // Whichever comes first, the edit's text must go too.
-    const text = newText(), edit = sleep(Math.random() * 15).then(() => api(any(all), "PUT", `${path}/${number}`, {text}, 8000)), r = await sleep(5).then(removal);
+    const text = newText(), edit = sleep(Math.random() * 15).then(() => api(any(all), "PUT", `${path}/${number}`, {text, key: tagOf(text)}, 8000)), r = await sleep(5).then(removal);
     goneAt.set(tagOf(text), Date.now()); n.racesWon += !!(await edit).number; return r;
   };
   if (roll < 0.2 && !post.hasStrayEdit) {
-    const text = newText(), r = await insist("PUT", `${path}/${number}`, {text});
+    const text = newText(), r = await insist("PUT", `${path}/${number}`, {text, key: tagOf(text)});
     if (r.isRefused) return;
     forget(number); posts.set(number, {...post, tag: tagOf(text), sum: sumOf(text), hasStrayEdit: r.tries > 1}); n.edits++;
   } else if (roll < 0.3) {

@@ -82,7 +82,10 @@ final class KeptHandle<M> extends AbstractHandle<M> implements Kept<M> {
   @Override
   public CompletableFuture<Boolean> stop() {
     CompletableFuture<?> earlier = whenStopIsDue();
-    return yesOrNo("stop", AfterOwnEnd::ofItsStop, then -> after(earlier, () -> protocol().locator.stop(name(), then)));
+    return yesOrNo(
+        "stop",
+        AfterOwnEnd::ofItsStop,
+        then -> after(earlier, () -> protocol().locator.stop(name(), then)));
   }
 
   /** From within the protocol. */
@@ -96,7 +99,9 @@ final class KeptHandle<M> extends AbstractHandle<M> implements Kept<M> {
 
   /** Both requests end the process, which may be the very one that is asking. */
   private CompletableFuture<Boolean> yesOrNo(
-      String action, BiFunction<Pid<?>, CompletableFuture<Boolean>, CompletableFuture<Boolean>> ifOwn, Consumer<Consumer<Optional<Boolean>>> retryLoop) {
+      String action,
+      BiFunction<Pid<?>, CompletableFuture<Boolean>, CompletableFuture<Boolean>> ifOwn,
+      Consumer<Consumer<Optional<Boolean>>> retryLoop) {
     CompletableFuture<Boolean> result =
         request(
             request ->

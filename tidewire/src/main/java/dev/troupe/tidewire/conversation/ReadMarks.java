@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,8 +93,11 @@ public final class ReadMarks {
         : records.read(user).thenCompose(_ -> kept.unwrittenOf(user)); // That waits for the logs.
   }
 
-  /** Drops a user's marks. It fails while some are still on their way to its record. */
-  public CompletableFuture<?> forget(String user) {
+  /**
+   * Gives what drops a user's marks, unless more have been written by then. It fails while some are
+   * still on their way to its record.
+   */
+  public CompletableFuture<Supplier<CompletableFuture<?>>> prepareToForget(String user) {
     return loggedOf(user)
         .thenCompose(
             logged ->
@@ -101,7 +105,7 @@ public final class ReadMarks {
                     ? records.promise(user)
                     : CompletableFuture.failedFuture(
                         new TimeoutException("Marks are being written")))
-        .thenCompose(promise -> promise.commit(Marks.NONE));
+        .thenApply(promise -> () -> promise.commit(Marks.NONE));
   }
 
   private CompletableFuture<Marks> read(String user, int readsLeft) {

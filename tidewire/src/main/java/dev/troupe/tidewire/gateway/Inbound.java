@@ -263,6 +263,10 @@ final class Inbound {
   }
 
   Request.Edit edit(long tag, String room, long number) throws Invalid {
+    if (key() == null) {
+      throw new Invalid(
+          "An edit needs a 'key', so that a try which comes late undoes no later one");
+    }
     return new Request.Edit(tag, room, number, text(), data(), key(), after());
   }
 

@@ -2,6 +2,7 @@ package dev.troupe.tidewire.gateway;
 
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.node.Node;
 import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Hooks;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 
-/** Three servers in this JVM that keep posts on disk, with the server API of the first. */
+/** Three servers in this JVM that keep posts on disk, with their server APIs. */
 final class DurableServers implements AutoCloseable {
   private static final String KEY = "k".repeat(32);
   private static final InetSocketAddress ANY_PORT = new InetSocketAddress("127.0.0.1", 0);
@@ -24,7 +25,7 @@ final class DurableServers implements AutoCloseable {
 
   private final Tokens tokens;
   private final List<Server> servers = new ArrayList<>();
-  private final ServerApi serverApi;
+  private final List<ServerApi> apis = new ArrayList<>();
 
   DurableServers(Path folder, Hooks hooks) throws IOException {
     tokens = Tokens.fromFile(Files.writeString(folder.resolve("secret"), "s".repeat(32)));
@@ -40,8 +41,19 @@ final class DurableServers implements AutoCloseable {
     }
     servers.forEach(server -> server.node().awaitReady(Talker.PATIENCE));
     servers.forEach(server -> server.chat().whenMembersAreListed().join());
-    serverApi = new ServerApi(chat(), Files.writeString(folder.resolve("key"), KEY), ANY_PORT);
-    api = new ApiCaller(serverApi.uri(), "Bearer " + KEY);
+    Path key = Files.writeString(folder.resolve("key"), KEY);
+    for (Server server : servers) {
+      apis.add(new ServerApi(server.chat(), key, ANY_PORT));
+    }
+    api = apiOf(0);
+  }
+
+  ApiCaller apiOf(int node) {
+    return new ApiCaller(apis.get(node).uri(), "Bearer " + KEY);
+  }
+
+  Node node() {
+    return servers.getFirst().node();
   }
 
   Chat chat() {
@@ -75,7 +87,7 @@ final class DurableServers implements AutoCloseable {
 
   @Override
   public void close() {
-    serverApi.close();
+    apis.forEach(ServerApi::close);
     servers.parallelStream().forEach(Server::close);
   }
 }

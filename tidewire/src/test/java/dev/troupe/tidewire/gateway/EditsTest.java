@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -124,7 +125,8 @@ class EditsTest {
     assertThat(reason(delete(other, "rights", post))).isEqualTo("forbidden");
     assertThat(reason(edit(moderator, "rights", post, "yours"))).isEqualTo("forbidden");
     assertThat(edit(cid, "rights", post, "spam").path("message").asString()).isEqualTo("No spam");
-    assertThat(api.call("PUT", "/v1/rooms/rights/posts/" + post, "{'text':'spam'}").status())
+    assertThat(
+            api.call("PUT", "/v1/rooms/rights/posts/" + post, "{'text':'spam','key':'s'}").status())
         .isEqualTo(403);
     assertThat(reason(delete(servers.signIn(0, "stranger"), "rights", post)))
         .isEqualTo("not_in_room");
@@ -174,7 +176,7 @@ class EditsTest {
     assertThat(post.path("author").asString()).isEqualTo("eve");
     assertThat(post.has("data")).isFalse();
     assertThat(api.call("DELETE", path).status()).isEqualTo(204);
-    assertThat(api.call("PUT", path, "{'text':'four'}").status()).isEqualTo(404);
+    assertThat(api.call("PUT", path, "{'text':'four','key':'c'}").status()).isEqualTo(404);
   }
 
   @Test
@@ -182,7 +184,19 @@ class EditsTest {
     Talker fay = servers.signIn(1, "fay", "banned");
     long post = fay.say("banned", "harmless");
     fay.send(
-        Map.of("type", "edit", "id", 900, "room", "banned", "number", post, "text", "slow edit"));
+        Map.of(
+            "type",
+            "edit",
+            "id",
+            900,
+            "room",
+            "banned",
+            "number",
+            post,
+            "text",
+            "slow edit",
+            "key",
+            "k"));
     await().atMost(PATIENCE).until(() -> SLOW.containsKey("slow edit"));
 
     api.call("DELETE", "/v1/rooms/banned/members/fay");
@@ -205,7 +219,7 @@ class EditsTest {
     gil.post("home", "slow post");
     await().atMost(PATIENCE).until(() -> SLOW.containsKey("slow post"));
 
-    erase("/v1/users/gil");
+    api.erase("/v1/users/gil");
     pass("slow post");
 
     witness.say("home", "later");
@@ -234,9 +248,9 @@ class EditsTest {
     servers.post("noisy", "bot", "noise");
     hal.say("noisy", "signal");
 
-    erase("/v1/rooms/noisy/posts?author=bot");
+    api.erase("/v1/rooms/noisy/posts?author=bot");
     assertThat(texts("noisy")).containsExactly("signal");
-    erase("/v1/rooms/noisy/posts");
+    api.erase("/v1/rooms/noisy/posts");
     hal.say("noisy", "anew");
 
     assertThat(texts("noisy")).containsExactly("anew");
@@ -252,11 +266,11 @@ class EditsTest {
     Talker ivy = servers.signIn(1, "ivy", "doomed");
     ivy.say("doomed", "last words");
     String limits = "{'seconds':86400,'bytes':5000000000}";
-    assertThat(api.call("PUT", "/v1/rooms/doomed/retention", limits).status()).isEqualTo(204);
+    api.insist("PUT", "/v1/rooms/doomed/retention", limits);
     assertThat(api.call("GET", "/v1/rooms/doomed/retention").body().toString())
         .isEqualTo(limits.replace('\'', '"'));
 
-    erase("/v1/rooms/doomed");
+    api.erase("/v1/rooms/doomed");
 
     ivy.first("left");
     assertThat(texts("doomed")).isEmpty();
@@ -296,7 +310,7 @@ class EditsTest {
                 "'text':'a'",
                 "'number':1",
                 "'number':1,'text':'a','txet':1"))
-        .map(fields -> reason(joy.request("'type':'edit','room':'safe'," + fields)))
+        .map(fields -> reason(joy.request("'type':'edit','room':'safe','key':'k'," + fields)))
         .containsOnly("invalid");
     assertThat(texts("safe")).containsExactly("kept");
   }
@@ -305,19 +319,10 @@ class EditsTest {
     SLOW.computeIfAbsent(text, _ -> new CompletableFuture<>()).complete(Ruling.ALLOWED);
   }
 
-  private static void erase(String target) {
-    var answer = api.call("DELETE", target);
-    while (answer.status() == 202) {
-      answer =
-          api.call(
-              "DELETE", target + (target.contains("?") ? "&job=" : "?job=") + answer.text("job"));
-    }
-    assertThat(answer.status()).isEqualTo(204);
-  }
-
   private static JsonNode edit(Talker talker, String room, long number, String text) {
     return talker.request(
-        "'type':'edit','room':'%s','number':%d,'text':'%s'".formatted(room, number, text));
+        "'type':'edit','room':'%s','number':%d,'text':'%s','key':'%s'"
+            .formatted(room, number, text, UUID.randomUUID()));
   }
 
   private static JsonNode delete(Talker talker, String room, long number) {

@@ -6,28 +6,36 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import dev.troupe.knownbugs.KnownBug;
-import dev.troupe.tidewire.chat.Askers;
+import dev.troupe.process.CallFailedException;
+import dev.troupe.process.Pid;
+import dev.troupe.tidewire.chat.Erasure;
+import dev.troupe.tidewire.chat.ErasureProgress;
+import dev.troupe.tidewire.chat.Erasures;
 import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.Ruling;
+import dev.troupe.tidewire.chat.erasure.Eraser;
+import dev.troupe.tidewire.chat.erasure.ErasureSteps;
+import dev.troupe.tidewire.chat.erasure.Mandate;
+import dev.troupe.tidewire.chat.room.Moderator;
 import dev.troupe.topics.Position;
-import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
-/** A request destroys only what its sender has meant, and only while that still waits. */
+/** A request destroys only what its sender has meant, however late it comes. */
 @SuppressWarnings("NullAway.Init")
 class LateErasureTest {
   @TempDir static Path folder;
@@ -44,7 +52,9 @@ class LateErasureTest {
             return post.text().equals("slow")
                 ? new CompletableFuture<Ruling>()
                     .completeOnTimeout(
-                        Ruling.refused("No"), ApiConnection.LONGEST_WAIT, TimeUnit.NANOSECONDS)
+                        Ruling.refused("No"),
+                        ApiConnection.LONGEST_WAIT * 5 / 4,
+                        TimeUnit.NANOSECONDS)
                 : completedFuture(Ruling.ALLOWED);
           }
         };
@@ -57,73 +67,148 @@ class LateErasureTest {
     servers.close();
   }
 
-  /** W1851. */
-  @Test
-  void aRoomsErasureThatWasAnswered202SparesWhatFollowsAnothers204() {
-    spares("room", "/v1/rooms/room", false, it -> servers.chat().erasures().eraseRoom("room", it));
-  }
-
-  /** W1851. */
-  @Test
-  void soDoesThatOfAUser() {
-    spares("user", "/v1/users/user", false, it -> servers.chat().erasures().eraseUser("user", it));
-  }
-
-  /** W1851. */
-  @Test
-  void soDoesOneWhoseCallerHasClosedItsConnection() {
-    spares(
-        "gone",
-        "/v1/rooms/gone/posts?author=gone",
-        true,
-        it -> servers.chat().erasures().erasePosts("gone", "gone", it));
-  }
-
-  /** The first run, as on another node, is held up until the name is in use again. */
-  private static void spares(
-      String name, String path, boolean closes, Function<Askers, CompletableFuture<Void>> erasure) {
-    servers.post(name, name, "earlier");
-    var askers = new CompletableFuture<Askers>();
-    var goesOn = new CompletableFuture<Boolean>();
-    CompletableFuture<Void> first = goesOn.thenCompose(_ -> askers.thenCompose(erasure));
-    var caller = new EmbeddedChannel();
-    var answer =
-        new ErasureJobs(closes ? Duration.ofHours(1) : Duration.ofMillis(1))
-            .run(
-                path,
-                null,
-                caller,
-                given -> {
-                  askers.complete(given);
-                  return first;
-                });
-    if (closes) {
-      caller.close();
-    }
-    assertThat(answer.join().status().code()).isEqualTo(202);
-    erase(path);
-    servers.chat().backend().addMember(name, name, PATIENCE).join();
-    servers.post(name, name, "later");
-
-    goesOn.complete(true);
-
-    assertThatExceptionOfType(TimeoutException.class)
-        .isThrownBy(() -> first.get(1, TimeUnit.SECONDS));
-    assertThat(texts(name)).containsExactly("later");
-    assertThat(servers.chat().roomsOf(name).join()).containsKey(name);
-
-    askers.join().add("a repeat", PATIENCE);
-    assertThat(first).succeedsWithin(PATIENCE);
+  /** W1854. */
+  @ParameterizedTest
+  @ValueSource(strings = {"rooms/%s/posts", "rooms/%s/posts?author=%<s", "rooms/%s", "users/%s"})
+  void anErasureThatAProxyHasHeldSparesLaterPosts(String shape) {
+    String name = "held" + shape.length();
+    String path = "/v1/" + shape.formatted(name);
+    use(name, "earlier");
+    List<String> held = List.of(api.erase(path), api.erase(path));
     assertThat(texts(name)).isEmpty();
+    use(name, "later");
+
+    assertThat(api.call("DELETE", path).status()).isEqualTo(428);
+    assertThat(held).map(tag -> api.callIf(tag, "DELETE", path).status()).containsExactly(412, 204);
+
+    assertIsSpared(name);
   }
 
-  /** W1852. The edit before it waits for its check. */
+  /**
+   * W1851, W1854. In turn, each step of a run is held up on its way until the name is used again.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"rooms/%s/posts", "rooms/%s/posts?author=%<s", "rooms/%s", "users/%s"})
+  void soDoesADelayedStepOfAnEarlierRun(String shape) {
+    var steps =
+        new ErasureSteps(servers.chat().parts(), new Moderator(servers.node(), Hooks.none()));
+    for (int delayed = 0; ; delayed++) {
+      String name = "step" + shape.length() + "-" + delayed;
+      use(name, "earlier");
+      var left = new AtomicInteger(delayed);
+      var isHeld = new CompletableFuture<Boolean>();
+      var goesOn = new CompletableFuture<Boolean>();
+      Mandate mandate =
+          () -> {
+            if (left.getAndDecrement() == 0) {
+              isHeld.complete(true);
+              goesOn.join();
+            } else if (isHeld.isDone()) {
+              throw new IllegalStateException("Its eraser has a successor");
+            }
+          };
+      CompletableFuture<Void> first = steps.run(erasureOf(shape, name), mandate);
+      assertThat(CompletableFuture.anyOf(first, isHeld)).succeedsWithin(PATIENCE);
+      if (!isHeld.isDone()) {
+        assertThat(delayed).isPositive();
+        return;
+      }
+      api.erase("/v1/" + shape.formatted(name));
+      use(name, "later");
+
+      goesOn.complete(true);
+
+      assertThat(first.handle((_, _) -> true)).succeedsWithin(PATIENCE);
+      assertIsSpared(name);
+    }
+  }
+
+  /** W1854. */
+  @Test
+  void aRunLosesItsMandateAndItsTagWithItsEraser() {
+    var mandate = new CompletableFuture<Mandate>();
+    Supplier<Pid<Eraser.Message>> start =
+        () ->
+            servers
+                .node()
+                .spawn(
+                    new Eraser(
+                        (_, given) -> {
+                          mandate.complete(given);
+                          return new CompletableFuture<>();
+                        }));
+    var what = new Erasure.OfUser("nobody");
+    Pid<Eraser.Message> first = start.get();
+    ErasureProgress offer = first.call(it -> new Eraser.Ask(what, Erasures.NO_TAG, it), PATIENCE);
+    long tag = ((ErasureProgress.NeedsTag) offer).tag();
+    var _ = first.<ErasureProgress>ask(it -> new Eraser.Ask(what, tag, it), PATIENCE);
+    mandate.join().confirm();
+
+    servers.node().kill(first);
+
+    assertThatExceptionOfType(CallFailedException.class).isThrownBy(mandate.join()::confirm);
+    assertThat(start.get().<ErasureProgress>call(it -> new Eraser.Ask(what, tag, it), PATIENCE))
+        .isInstanceOf(ErasureProgress.NeedsTag.class)
+        .isNotEqualTo(offer);
+  }
+
+  /** W2150. */
+  @Test
+  void anyNodeAnswersForAnErasureThatAnotherHasBegun() {
+    String path = "/v1/users/balanced";
+    use("balanced", "earlier");
+    String tag = servers.apiOf(0).call("DELETE", path).tag();
+    assertThat(texts("balanced")).containsExactly("earlier");
+    int node = 1;
+    while (servers.apiOf(node % 3).callIf(tag, "DELETE", path).status() == 202) {
+      node++;
+    }
+    use("balanced", "later");
+
+    assertThat(List.of(0, 1, 2))
+        .map(it -> servers.apiOf(it).callIf(tag, "DELETE", path).status())
+        .containsOnly(204);
+    assertIsSpared("balanced");
+  }
+
+  /** W1854. */
+  @Test
+  void aChangeOfRetentionThatWasHeldUndoesNoLaterOne() {
+    String path = "/v1/rooms/limits/retention";
+    String held = api.insist("PUT", path, "{'seconds':1}");
+    api.insist("PUT", path, "{}");
+
+    assertThat(api.call("PUT", path, "{'seconds':1}").status()).isEqualTo(428);
+    assertThat(api.callIf(held, "PUT", path, "{'seconds':1}").status()).isEqualTo(412);
+    assertThat(api.call("GET", path).body()).isEmpty();
+  }
+
+  /** W1854. {@code EditsTest} shows what becomes of a late try that has a key. */
+  @Test
+  void anEditThatCouldNotBeToldFromItsRepeatIsRefused() {
+    long number = Position.parse(servers.post("keyless", "ada", "kept")).offset();
+
+    assertThat(api.call("PUT", "/v1/rooms/keyless/posts/" + number, "{'text':'new'}").status())
+        .isEqualTo(400);
+    assertThat(texts("keyless")).containsExactly("kept");
+  }
+
+  /** W1852. The edit before it waits for its check, which may begin before this is read. */
   @Test
   void aRequestThatHasWaitedLongErasesNothing() throws IOException {
     long number = Position.parse(servers.post("queue", "ada", "kept")).offset();
-    String edit = request("PUT /v1/rooms/queue/posts/" + number, "", "{\"text\":\"slow\"}");
+    String edit =
+        request("PUT /v1/rooms/queue/posts/" + number, "", "{\"text\":\"slow\",\"key\":\"k\"}");
+    String tag = api.call("DELETE", "/v1/rooms/queue/posts").tag();
 
-    assertThat(send(edit + lastRequest("DELETE /v1/rooms/queue/posts"))).contains(" 429 ");
+    assertThat(
+            send(
+                edit
+                    + request(
+                        "DELETE /v1/rooms/queue/posts",
+                        "If-Match: " + tag + "\r\nConnection: close\r\n",
+                        "")))
+        .contains(" 429 ");
     assertThat(texts("queue")).containsExactly("kept");
   }
 
@@ -148,28 +233,14 @@ class LateErasureTest {
       assertThat(api.call("DELETE", path, "{'author':'a'}").status()).as(path).isEqualTo(400);
       assertThat(api.call("DELETE", path + "?before=1").status()).as(path).isEqualTo(400);
     }
-    assertThat(api.callIf("\"0\"", "DELETE", room).status()).isEqualTo(400);
-    assertThat(api.call("PUT", post + "?author=b", "{'text':'new'}").status()).isEqualTo(400);
+    assertThat(api.callIf("*", "DELETE", room).status()).isEqualTo(400);
+    assertThat(api.callIf("\"1\"", "DELETE", post).status()).isEqualTo(400);
+    assertThat(api.call("PUT", post + "?author=b", "{'text':'new','key':'k'}").status())
+        .isEqualTo(400);
     assertThat(api.call("PUT", room + "/retention?bytes=1", "{}").status()).isEqualTo(400);
 
     assertThat(texts("parts")).containsExactly("one", "two");
     assertThat(servers.chat().roomsOf("a").join()).containsKey("parts");
-  }
-
-  @Test
-  @KnownBug("W1854")
-  void anErasureThatAProxyHasHeldSparesLaterPosts() throws IOException {
-    String held = lastRequest("DELETE /v1/rooms/held/posts");
-    erase("/v1/rooms/held/posts");
-    servers.post("held", "ada", "later");
-
-    send(held);
-
-    assertThat(texts("held")).containsExactly("later");
-  }
-
-  private static String lastRequest(String line) {
-    return request(line, "Connection: close\r\n", "");
   }
 
   private static String request(String line, String headers, String body) {
@@ -185,13 +256,29 @@ class LateErasureTest {
     }
   }
 
-  private static void erase(String path) {
-    var answer = api.call("DELETE", path);
-    while (answer.status() == 202) {
-      answer =
-          api.call("DELETE", path + (path.contains("?") ? "&job=" : "?job=") + answer.text("job"));
-    }
-    assertThat(answer.status()).isEqualTo(204);
+  private static Erasure erasureOf(String shape, String name) {
+    return switch (shape) {
+      case "rooms/%s/posts" -> new Erasure.OfPosts(name);
+      case "rooms/%s" -> new Erasure.OfRoom(name);
+      case "users/%s" -> new Erasure.OfUser(name);
+      default -> new Erasure.OfAuthor(name, name);
+    };
+  }
+
+  /** The user of this name joins the room of this name, gives it limits, posts and reads. */
+  private static void use(String name, String text) {
+    servers.chat().backend().addMember(name, name, PATIENCE).join();
+    api.insist("PUT", "/v1/rooms/" + name + "/retention", "{'seconds':86400}");
+    Position position = Position.parse(servers.post(name, name, text));
+    servers.chat().backend().markRead(name, name, position).join();
+  }
+
+  private static void assertIsSpared(String name) {
+    assertThat(texts(name)).containsExactly("later");
+    assertThat(api.call("GET", "/v1/rooms/" + name + "/retention").body()).isNotEmpty();
+    JsonNode rooms = api.call("GET", "/v1/users/" + name + "/conversations").body();
+    assertThat(rooms.at("/conversations/0/room").asString("")).isEqualTo(name);
+    assertThat(rooms.at("/conversations/0").has("read")).as("its mark").isTrue();
   }
 
   private static List<String> texts(String room) {

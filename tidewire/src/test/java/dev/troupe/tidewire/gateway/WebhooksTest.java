@@ -97,7 +97,7 @@ class WebhooksTest {
 
     assertThat(author.request("'type':'delete'," + about).path("reason").asString())
         .isEqualTo("forbidden");
-    assertThat(Talker.type(editor.request("'type':'edit','text':'final'," + about)))
+    assertThat(Talker.type(editor.request("'type':'edit','text':'final','key':'k'," + about)))
         .isEqualTo("accepted");
 
     assertThat(backend.taken("edit").getLast().at("/post/text").asString()).isEqualTo("draft");

@@ -319,7 +319,9 @@ class OrderStoriesTest {
     var sides = List.of(List.of(cluster.machine(0)), others);
     cluster
         .simulation()
-        .after(ofMillis(1_200), () -> cluster.simulation().after(ofMillis(2_200), network.cut(sides)::heal));
+        .after(
+            ofMillis(1_200),
+            () -> cluster.simulation().after(ofMillis(2_200), network.cut(sides)::heal));
     var _ = endWithALookUpOpen(ofSeconds(3), ofSeconds(-3));
     cluster.simulation().runFor(ofSeconds(5));
 

@@ -46,14 +46,14 @@ public final class Room implements Behavior<Room.Command> {
   public record Delete(List<Long> numbers, Ticket ticket) implements Command {}
 
   @TypeName("dev.troupe.tidewire.chat.Room$Erase")
-  public record Erase(Ticket ticket) implements Command {}
+  public record Erase(long turn, Ticket ticket) implements Command {}
 
   /** Refuses the posts that are being checked: one author's, or with null all. */
   @TypeName("dev.troupe.tidewire.chat.Room$DropUnchecked")
   public record DropUnchecked(@Nullable String author, Ticket ticket) implements Command {}
 
   @TypeName("dev.troupe.tidewire.chat.Room$Keep")
-  public record Keep(TopicLimits limits, Ticket ticket) implements Command {}
+  public record Keep(TopicLimits limits, long turn, Ticket ticket) implements Command {}
 
   public static final String KIND = "room";
   public static final Duration KEEP_POSTS = Duration.ofHours(1);
@@ -80,6 +80,7 @@ public final class Room implements Behavior<Room.Command> {
 
   private @Nullable PostChecks checks;
   private @Nullable Reviser<Post> reviser;
+  private @Nullable Turn turn;
 
   private Room(Publisher<Post> topic, Hooks hooks, boolean isDurable, Moderator moderator) {
     this.topic = topic;
@@ -138,15 +139,30 @@ public final class Room implements Behavior<Room.Command> {
       case Publish request -> check(self, request);
       case Edit(long number, var post, var ticket) -> reviser(self).replace(number, post, ticket);
       case Delete(var numbers, var ticket) -> reviser(self).withdraw(numbers, ticket);
-      case Erase(var ticket) -> reviser(self).clear(ticket);
+      case Erase(long claimed, var ticket) -> {
+        if (turn().take(claimed, ticket, topic)) {
+          reviser(self).clear(ticket);
+        }
+      }
       case DropUnchecked(var author, var ticket) -> {
         if (checks != null) {
           checks.refuseAllOf(author);
         }
         topic.reject(ticket, Reviser.GONE.why()); // Once all that has passed is on disk.
       }
-      case Keep(var limits, var ticket) -> reviser(self).keep(limits, ticket);
+      case Keep(var limits, long claimed, var ticket) -> {
+        if (turn().take(claimed, ticket, topic)) {
+          reviser(self).keep(limits, ticket);
+        }
+      }
     }
+  }
+
+  private Turn turn() {
+    if (turn == null) {
+      turn = new Turn();
+    }
+    return turn;
   }
 
   private Reviser<Post> reviser(Context<Command> self) {

@@ -1,0 +1,335 @@
+package dev.troupe.tidewire.chat.erasure;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.troupe.tidewire.chat.Erasure;
+import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.chat.member.Enrolment;
+import dev.troupe.tidewire.chat.member.MemberLists;
+import dev.troupe.tidewire.chat.room.Moderator;
+import dev.troupe.tidewire.chat.room.Room;
+import dev.troupe.tidewire.chat.room.Turn;
+import dev.troupe.tidewire.chat.session.ChatParts;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Reviser;
+import dev.troupe.topics.ScanPage;
+import dev.troupe.topics.Ticket;
+import dev.troupe.topics.TopicLimits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an {@link Eraser}'s run does, on threads of its own. Thread-safe.
+ *
+ * <p>Invariant: a step first reads what it is to destroy, then confirms its {@link Mandate}, and
+ * then names just that: posts by their numbers, a membership by its version, and all of a room by
+ * its {@link Turn}. So however late it arrives, it takes nothing from after a later run has ended.
+ */
+public final class ErasureSteps {
+  /** Longer than a dead node stays a member, which leaves some lists of members incomplete. */
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(250);
+  private static final Duration TO_REMOVE = Duration.ofSeconds(10);
+  private static final int PAGE_BYTES = 256 << 10;
+
+  /** Of all this node's erasures together, so that they leave the disks to posts. */
+  private static final int STEPS_AT_ONCE = 16;
+
+  private interface Work {
+    void run() throws Exception;
+  }
+
+  private interface Task<T> {
+    void run(T item) throws Exception;
+  }
+
+  private final ChatParts chat;
+  private final Moderator moderator;
+  private final Semaphore places = new Semaphore(STEPS_AT_ONCE, true);
+
+  /** The users who wait for the next search of all rooms, each with the rooms that it finds. */
+  private Map<String, Set<String>> unsought = new ConcurrentHashMap<>();
+
+  private CompletableFuture<Void> nextSearch = completedFuture(null);
+
+  /** One serves all erasures of a node. */
+  public ErasureSteps(ChatParts chat, Moderator moderator) {
+    this.chat = chat;
+    this.moderator = moderator;
+  }
+
+  /** If it fails, part of it may be done. */
+  public CompletableFuture<Void> run(Erasure what, Mandate mandate) {
+    return start(
+        () -> {
+          switch (what) {
+            case Erasure.OfPosts(var room) -> inTurn(mandate, room, Room.Erase::new);
+            case Erasure.OfAuthor(var room, var author) -> deleteAll(mandate, room, author);
+            case Erasure.OfRoom(var room) -> eraseRoom(mandate, room);
+            case Erasure.OfUser(var user) -> eraseUser(mandate, user);
+          }
+        });
+  }
+
+  private void eraseRoom(Mandate mandate, String room) throws Exception {
+    inTurn(mandate, room, Room.Erase::new); // While its members still hear of it.
+    if (removeMembers(mandate, room)) {
+      dropUnchecked(mandate, room, null);
+      inTurn(mandate, room, Room.Erase::new);
+    }
+    inTurn(mandate, room, (turn, ticket) -> new Room.Keep(TopicLimits.NONE, turn, ticket));
+  }
+
+  private void eraseUser(Mandate mandate, String user) throws Exception {
+    Set<String> rooms = read(() -> chat.memberships().read(user)).open().keySet();
+    forEach(rooms, room -> removeMember(mandate, user, room));
+    destroy(mandate, () -> completedFuture(user), chat.disconnections()::disconnect);
+    destroy(mandate, () -> chat.readMarks().prepareToForget(user), Supplier::get);
+    forEach(rooms, room -> dropUnchecked(mandate, room, user));
+    forEach(rooms, room -> deleteAll(mandate, room, user)); // Most of them, and soon.
+    forEach(joinNextSearch(user).get(), room -> deleteAll(mandate, room, user));
+  }
+
+  /** A post that is being checked would appear even though its author has been removed. */
+  private void dropUnchecked(Mandate mandate, String room, @Nullable String author)
+      throws Exception {
+    if (moderator.isOn()) {
+      submit(mandate, room, ticket -> new Room.DropUnchecked(author, ticket));
+    }
+  }
+
+  /** Gives the rooms that have posts of the user. A search is shared, so it only reads. */
+  private synchronized CompletableFuture<Set<String>> joinNextSearch(String user) {
+    boolean isFirst = unsought.isEmpty();
+    Set<String> rooms = unsought.computeIfAbsent(user, _ -> ConcurrentHashMap.newKeySet());
+    if (isFirst) {
+      nextSearch =
+          nextSearch.exceptionally(_ -> null).thenCompose(_ -> start(() -> search(takeUnsought())));
+    }
+    return nextSearch.thenApply(_ -> rooms);
+  }
+
+  private synchronized Map<String, Set<String>> takeUnsought() {
+    Map<String, Set<String>> taken = unsought;
+    unsought = new ConcurrentHashMap<>();
+    return taken;
+  }
+
+  private void search(Map<String, Set<String>> roomsOfAuthor) throws Exception {
+    var shards = new ArrayList<Integer>();
+    for (int shard = read(this::shards) - 1; shard >= 0; shard--) {
+      shards.add(shard);
+    }
+    forEach(
+        shards,
+        shard -> {
+          for (String room : read(() -> chat.rooms().ids(shard))) {
+            scan(
+                room,
+                post -> {
+                  if (roomsOfAuthor.get(post.message().author()) instanceof Set<String> rooms) {
+                    rooms.add(room);
+                  }
+                });
+          }
+        });
+  }
+
+  private CompletableFuture<Integer> shards() {
+    int shards = chat.rooms().shards();
+    return shards > 0
+        ? completedFuture(shards)
+        : CompletableFuture.failedFuture(new TimeoutException("The logs are not in use yet"));
+  }
+
+  private void scan(String room, Task<Event.Published<Post>> task) throws Exception {
+    long after = 0;
+    for (boolean more = true; more; ) {
+      long from = after;
+      ScanPage<Post> page = read(() -> chat.rooms().get(room).scan(from, PAGE_BYTES));
+      for (Event.Published<Post> post : page.messages()) {
+        after = post.position().offset();
+        task.run(post);
+      }
+      more = page.more();
+    }
+  }
+
+  /** An edit has its post's author, and may outlast that post. */
+  private void deleteAll(Mandate mandate, String room, String author) throws Exception {
+    var found = new ArrayList<Long>();
+    scan(
+        room,
+        post -> {
+          if (author.equals(post.message().author())) {
+            found.add(post.position().offset());
+          }
+          if (found.size() == Reviser.MAX_WITHDRAWN) {
+            delete(mandate, room, found);
+          }
+        });
+    delete(mandate, room, found);
+  }
+
+  private void delete(Mandate mandate, String room, List<Long> numbers) throws Exception {
+    List<Long> taken = List.copyOf(numbers);
+    numbers.clear();
+    if (!taken.isEmpty()) {
+      submit(mandate, room, ticket -> new Room.Delete(taken, ticket));
+    }
+  }
+
+  /** Until a complete list is empty. Returns whether there were any. */
+  private boolean removeMembers(Mandate mandate, String room) throws Exception {
+    for (List<String> members = List.of(); ; ) {
+      List<String> before = members;
+      members = read(() -> chat.memberLists().list(room).thenCompose(it -> news(it, before)));
+      if (members.isEmpty()) {
+        return !before.isEmpty();
+      }
+      forEach(members, user -> removeMember(mandate, user, room));
+    }
+  }
+
+  private void removeMember(Mandate mandate, String user, String room) throws Exception {
+    destroy(
+        mandate,
+        () -> chat.memberships().read(user),
+        stays ->
+            chat.enrolments()
+                .change(
+                    user,
+                    room,
+                    Enrolment.Kind.LEAVE,
+                    new Enrolment.Sender.Conditional(stays.asBase()),
+                    TO_REMOVE));
+  }
+
+  /** An incomplete list may lack members, and may still have those that were just removed. */
+  private static CompletableFuture<List<String>> news(
+      MemberLists.Members page, List<String> removed) {
+    return page.isComplete() || !Set.copyOf(removed).containsAll(page.first())
+        ? completedFuture(page.first())
+        : CompletableFuture.failedFuture(new TimeoutException("The list may be incomplete"));
+  }
+
+  private void inTurn(Mandate mandate, String room, BiFunction<Long, Ticket, Room.Command> command)
+      throws Exception {
+    var topic = chat.rooms().get(room);
+    Function<Long, CompletableFuture<Receipt>> send =
+        turn -> topic.submit(null, ticket -> command.apply(turn, ticket));
+    destroy(
+        mandate,
+        () -> send.apply(Turn.NONE).thenApply(it -> Turn.in(it).orElseThrow()),
+        turn -> send.apply(turn).thenCompose(ErasureSteps::unlessOpen));
+  }
+
+  private void submit(Mandate mandate, String room, Function<Ticket, Room.Command> command)
+      throws Exception {
+    destroy(
+        mandate,
+        () -> completedFuture(chat.rooms().get(room)),
+        topic -> topic.submit(null, command).thenCompose(ErasureSteps::unlessOpen));
+  }
+
+  private static CompletableFuture<Receipt> unlessOpen(Receipt receipt) {
+    return receipt instanceof Receipt.Accepted || receipt.equals(Reviser.GONE)
+        ? completedFuture(receipt)
+        : CompletableFuture.failedFuture(new TimeoutException("The room has answered " + receipt));
+  }
+
+  private <T> T read(Supplier<CompletableFuture<T>> step) throws Exception {
+    return retried(() -> step.get().get());
+  }
+
+  /** Every step that changes something goes through this. */
+  private <T> void destroy(
+      Mandate mandate, Supplier<CompletableFuture<T>> find, Function<T, CompletableFuture<?>> step)
+      throws Exception {
+    retried(
+        () -> {
+          T found = find.get().get();
+          mandate.confirm();
+          return step.apply(found).get();
+        });
+  }
+
+  private <T> T retried(Callable<T> step) throws Exception {
+    for (long left = PATIENCE.toNanos(); ; ) {
+      places.acquire();
+      long began = chat.nanoTime();
+      Throwable cause;
+      try {
+        return step.call();
+      } catch (ExecutionException failure) {
+        cause = failure.getCause();
+      } finally {
+        places.release();
+      }
+      Thread.sleep(BETWEEN_TRIES);
+      left -= chat.nanoTime() - began;
+      if (left <= 0) {
+        var late = new TimeoutException("A step of an erasure has failed for too long");
+        late.initCause(cause);
+        throw late;
+      }
+    }
+  }
+
+  /** It begins no more once one has failed. */
+  private <T> void forEach(Collection<T> items, Task<T> task) throws Exception {
+    var failure = new CompletableFuture<Void>();
+    var turns = new Semaphore(STEPS_AT_ONCE);
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (T item : items) {
+        if (!failure.isDone()) {
+          turns.acquire();
+          threads.execute(
+              () -> {
+                try {
+                  task.run(item);
+                } catch (Exception thrown) {
+                  failure.completeExceptionally(thrown);
+                } finally {
+                  turns.release();
+                }
+              });
+        }
+      }
+    }
+    failure.getNow(null);
+  }
+
+  private static CompletableFuture<Void> start(Work work) {
+    var result = new CompletableFuture<Void>();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            work.run();
+            result.complete(null);
+          } catch (ExecutionException failure) {
+            result.completeExceptionally(failure.getCause());
+          } catch (Exception failure) {
+            result.completeExceptionally(failure);
+          }
+        });
+    return result;
+  }
+}
