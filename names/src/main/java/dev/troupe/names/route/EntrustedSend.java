@@ -31,6 +31,11 @@ final class EntrustedSend extends SendByName implements Porter.Outcome {
       this.node = node;
     }
 
+    @Override
+    public NodeId likelyNode() {
+      return node;
+    }
+
     /** The caller is a process, and has nothing in an outbox. */
     @Override
     public void deliver(M message, int bytes) {

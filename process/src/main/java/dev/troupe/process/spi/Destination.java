@@ -102,6 +102,11 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
     return this;
   }
 
+  /** For a result of {@link #byWayOf}: the node that a message would go to, if that is known. */
+  public @Nullable NodeId likelyNode() {
+    return null;
+  }
+
   /** Whether senders who care should hold back. */
   public boolean isCongested() {
     return false;

@@ -127,7 +127,7 @@ public final class NodeAdmission implements AdmissionControl {
         refused.clear();
       }
       boolean isRetry = isKnown && refused.contains(request);
-      isAdmitted = window.admits(isRetry, submissions.hasRoomFor(isRetry), now);
+      isAdmitted = window.admits(isRetry, submissions.hasRoomFor(isRetry, now), now);
       if (isKnown && !isAdmitted) {
         refused.add(request);
       }

@@ -100,6 +100,11 @@ public final class OwnerAdmission {
     return new Receipt.Overloaded(millis);
   }
 
+  /** For a refusal: whether all topics are slow, and this one not much slower than the quickest. */
+  public boolean isFull(long replicasWait, long now) {
+    return ownWait(now) >= Math.max(IN_TIME, replicasWait / 2);
+  }
+
   private long ownWait(long now) {
     return now - ownWaitAt < RetryAfter.QUIET ? ownWait : 0;
   }

@@ -46,8 +46,8 @@ record Dispatcher(
   }
 
   @Override
-  public void onOutcome(TopicMessage.Outcome outcome) {
-    submissions.onReceipt(outcome.ticket(), outcome.receipt());
+  public void onOutcome(Link from, TopicMessage.Outcome outcome) {
+    submissions.onOutcome(from.node(), outcome);
   }
 
   @Override

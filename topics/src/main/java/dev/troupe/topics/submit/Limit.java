@@ -1,12 +1,14 @@
 package dev.troupe.topics.submit;
 
 /**
- * Why a request is refused as overloaded. The first two are the decisions, at the gateway and at
+ * Why a request is refused as overloaded. The first four are the decisions, at the gateway and at
  * the owner. The next two pace a topic by its readers, and the rest bound a queue or a table.
  */
 public enum Limit {
   DOOR("work waits too long on this node, or too many of its requests await their receipts"),
-  IN_FLIGHT("this node has more on its way to disk than the replicas store in time"),
+  OWNER("the topic's owner has said that it is full"),
+  FULL("this node has more on its way to disk than is stored in time"),
+  REPLICAS("the topic's replicas are behind, and this node has much on its way to disk"),
   READERS("the topic's subscribers are behind"),
   PAUSED("most of the topic's subscribing nodes cannot keep up"),
   OPEN_REQUESTS("too many requests await their receipts"),

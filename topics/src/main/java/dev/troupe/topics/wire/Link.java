@@ -68,7 +68,7 @@ public interface Link {
 
     void onToOwner(Link from, TopicMessage.ToOwner message);
 
-    void onOutcome(TopicMessage.Outcome outcome);
+    void onOutcome(Link from, TopicMessage.Outcome outcome);
 
     void onPing(Link from, long round);
 

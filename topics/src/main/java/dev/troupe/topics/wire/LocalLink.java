@@ -40,7 +40,7 @@ final class LocalLink implements Link {
   public boolean send(Lane lane, TopicMessage message) {
     switch (message) {
       case TopicMessage.ToRelay toRelay -> listener.onToRelay(toRelay);
-      case TopicMessage.Outcome outcome -> listener.onOutcome(outcome);
+      case TopicMessage.Outcome outcome -> listener.onOutcome(this, outcome);
       case TopicMessage.ToOwner toOwner -> later.add(() -> listener.onToOwner(this, toOwner));
       case TopicMessage.Copied copied -> listener.onCopied(copied);
       case TopicMessage.Draining _,

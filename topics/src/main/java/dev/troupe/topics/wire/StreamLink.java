@@ -118,7 +118,7 @@ final class StreamLink implements Link, Receiver {
 
   @Override
   public boolean send(Lane lane, TopicMessage message) {
-    if (message instanceof TopicMessage.Outcome(long ticket, Receipt.Accepted accepted)
+    if (message instanceof TopicMessage.Outcome(long ticket, Receipt.Accepted accepted, _)
         && !accepted.repeat()) {
       Output out = new Output(ACCEPTED_BYTES).writeByte(ACCEPTED_TAG).writeLong(ticket);
       Position position = accepted.position();
@@ -227,7 +227,7 @@ final class StreamLink implements Link, Receiver {
         case ACCEPTED_TAG -> {
           long ticket = in.readLong();
           var accepted = new Receipt.Accepted(new Position(in.readLong(), in.readLong()), false);
-          listener.onOutcome(new TopicMessage.Outcome(ticket, accepted));
+          listener.onOutcome(this, new TopicMessage.Outcome(ticket, accepted, false));
         }
         default -> {
           onFramesEnd();
@@ -299,7 +299,7 @@ final class StreamLink implements Link, Receiver {
           listener.onToRelay(new TopicMessage.Paused(paused.attachment(), stream.lag()));
       case TopicMessage.ToRelay toRelay -> listener.onToRelay(toRelay);
       case TopicMessage.ToOwner toOwner -> toOwners.add(() -> listener.onToOwner(this, toOwner));
-      case TopicMessage.Outcome outcome -> listener.onOutcome(outcome);
+      case TopicMessage.Outcome outcome -> listener.onOutcome(this, outcome);
       case TopicMessage.Copied copied -> listener.onCopied(copied);
       case TopicMessage.Draining(boolean isDraining) -> {
         peerIsDraining = isDraining;

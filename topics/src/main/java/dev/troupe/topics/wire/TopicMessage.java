@@ -91,8 +91,12 @@ public sealed interface TopicMessage {
    */
   record Ended(long attachment, @Nullable NodeId nextOwner, boolean lost) implements ToRelay {}
 
-  /** How the request with this ticket's number has ended. */
-  record Outcome(long ticket, Receipt receipt) implements TopicMessage {}
+  /**
+   * How the request with this ticket's number has ended.
+   *
+   * @param isFull whether its sender would have refused it for any of its durable topics
+   */
+  record Outcome(long ticket, Receipt receipt, boolean isFull) implements TopicMessage {}
 
   /** A topic's next owner needs nothing more of this epoch. */
   record Copied(TopicName topic, long epoch) implements TopicMessage {}

@@ -9,6 +9,7 @@ import dev.troupe.topics.Durability;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Topics;
 import dev.troupe.topics.runtime.TopicsService;
+import dev.troupe.topics.submit.Limit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -59,6 +60,28 @@ class SlowStoreTest {
         .as("nine tenths of what the disks take in 4 s")
         .isGreaterThan(5000);
     assertThat(after).hasSize(500).allMatch(it -> it.isAccepted() && it.millis < 100);
+  }
+
+  /** T2092. */
+  @Test
+  void mostOfWhatAFullOwnerWouldRefuseIsNotSentThere() {
+    offer(500, 1);
+    offer(5000, 2);
+    long atOwners = refusedAtOwners();
+
+    List<Answer> surge = offer(5000, 2);
+    cluster.simulation().runFor(ofSeconds(2));
+
+    long accepted = surge.stream().filter(Answer::isAccepted).count();
+    assertThat(accepted).isGreaterThan(2500);
+    assertThat(refusedAtOwners() - atOwners).isLessThan(accepted / 3);
+  }
+
+  private long refusedAtOwners() {
+    return IntStream.range(0, 3)
+        .mapToObj(this::service)
+        .mapToLong(it -> it.refusedBy(Limit.FULL) + it.refusedBy(Limit.REPLICAS))
+        .sum();
   }
 
   /** The list fills as the answers come. */
