@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * that has few of its subscribers, or stands still, holds up nobody.
  */
 final class Pace {
-  /** A topic that has had fewer requests has no pace. */
+  /** A topic has no pace until it has had so many requests without a {@link #LULL}. */
   static final int FIRST_REQUESTS = 16;
+
+  /** Most topics are quieter. Their probes would cost more than their next dozen messages. */
+  static final long LULL = Duration.ofSeconds(1).toNanos();
 
   /** Both are so low that a busy topic yields before a node's admission refuses all alike. */
   private static final Duration LATE = Duration.ofMillis(15);
