@@ -88,7 +88,8 @@ final class Pacer {
    * loses more time to its packets than it would by waiting for the next.
    */
   static long beatAmong(int streams, boolean isShortOfCores) {
-    int millis = Math.max(1, streams / STREAMS_A_MILLISECOND) * (isShortOfCores ? 2 : 1);
+    int usual = Math.max(1, streams / STREAMS_A_MILLISECOND);
+    int millis = isShortOfCores ? 3 * usual - 1 : usual;
     return Math.min(millis, LONGEST_BEAT_MILLIS) * Timing.MILLISECOND;
   }
 
