@@ -8,7 +8,8 @@
   </parent>
 
   <artifactId>tidewire</artifactId>
-  <description>The reference chat service</description>
+  <name>Tidewire</name>
+  <description>The chat server, against which its hooks are compiled</description>
 
   <dependencies>
     <dependency>
