@@ -12,4 +12,4 @@
 
 **Restores.** `restore` leaves a mark that the first start as a member removes. The loss is worded as a restore only while every member, and every start that is waited for, has a node with that mark, for an hour at most. So a backup that lacks a folder, and any later loss, get the alarming words.
 
-**Not changed.** S414, S9 and N34 still need this command, and their marked tests, which have no operator, still fail. The nodes' logs still report the restore's loss as one.
+**Not changed.** S414, S9 and N34 still need this command, and their marked tests, which have no operator, still fail. The nodes' logs reported the restore's loss as one until [D2180](bugs/D2180-the-log-words-a-restore-as-a-loss.md).

@@ -15,7 +15,7 @@ groups:
       - alert: TroupeShardsStopped
         expr: troupe_shards_stopped > 0
         labels: {severity: critical}
-        annotations: {summary: "Acknowledged writes may be lost, and their shards wait. Run troupe status, and then troupe recover."}
+        annotations: {summary: "Shards wait after a restore, or after a loss of disks that may have cost acknowledged writes. Run troupe status, and then troupe recover."}
       - alert: TroupeHasNoLeader
         expr: troupe_leader_known == 0
         for: 1m
@@ -126,7 +126,7 @@ groups:
       - alert: TroupeNamesLost
         expr: increase(troupe_names_lost_total[5m]) > 0
         labels: {severity: warning}
-        annotations: {summary: "The node was paused or cut off for over 2.5 s."}
+        annotations: {summary: "The node was paused or cut off for over 2 s."}
       - alert: TroupeStalling
         expr: increase(troupe_stalls_total[2m]) > 0
         for: 5m

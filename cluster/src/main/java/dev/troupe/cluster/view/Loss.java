@@ -19,8 +19,8 @@ public record Loss(Map<Integer, Long> shards, Set<String> homes) {
 
   /** Why a shard with a loss on record has refused something, be that of state or of logs. */
   public static final String STOPPED =
-      "its shard is stopped, since acknowledged writes may be lost. See 'bin/troupe status', and run"
-          + " 'bin/troupe accept-loss' to go on with what is left";
+      "its shard is stopped after a restore or a loss of disks. 'bin/troupe status' says which, and"
+          + " 'bin/troupe accept-loss' goes on with what is left";
 
   /** Makes the collections immutable, in an order that is the same on every node. */
   public Loss {

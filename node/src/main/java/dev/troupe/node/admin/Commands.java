@@ -297,6 +297,8 @@ public final class Commands implements AutoCloseable {
   }
 
   private Object acceptLoss() {
+    boolean endsARestore =
+        subject.restoration().isUnderWay() && survey().looseEnds().backupsSound();
     View view =
         subject.cluster().view().orElseThrow(() -> Refusal.unavailable("It has no view yet"));
     Loss loss = view.loss();
@@ -304,11 +306,15 @@ public final class Commands implements AutoCloseable {
     if (loss.equals(Loss.NONE) && logs.isEmpty() && !view.horizon().awaitsAcceptance()) {
       throw Refusal.invalid("No loss is on record");
     }
-    LOG.warn(
-        "An operator has accepted the loss of writes to the shards {}, of the logs of {}, and of the disks of {}",
-        loss.shards().keySet(),
-        logs,
-        view.horizon().givenUp());
+    if (endsARestore) {
+      LOG.warn("To finish a restore, an operator has given up what was written after the backup");
+    } else {
+      LOG.warn(
+          "An operator has accepted the loss of writes to the shards {}, of the logs of {}, and of the disks of {}",
+          loss.shards().keySet(),
+          logs,
+          view.horizon().givenUp());
+    }
     subject.membership().acceptLoss(view.number());
     return Map.of("shards", loss.shards().keySet(), "homes", loss.homes(), "logs", logs);
   }

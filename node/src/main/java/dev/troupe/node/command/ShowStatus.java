@@ -82,8 +82,15 @@ final class ShowStatus extends AdminCommand {
       say("Advice: %s", status.advice());
     }
     status.problems().forEach(problem -> say("Problem: %s", problem));
-    if (status.problems().isEmpty()) {
-      say(status.warnings().isEmpty() ? "All is well." : "Any one node may be restarted.");
+    // A node that restarts forgets that it was restored, and the restore would then look like a
+    // loss.
+    boolean isRestoring =
+        status.members().stream()
+            .anyMatch(row -> row.vitals() instanceof Vitals vitals && vitals.restoring());
+    if (status.problems().isEmpty() && status.warnings().isEmpty()) {
+      say("All is well.");
+    } else if (status.problems().isEmpty() && !isRestoring) {
+      say("Any one node may be restarted.");
     }
   }
 }

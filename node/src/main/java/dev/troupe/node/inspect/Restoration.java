@@ -30,7 +30,8 @@ public final class Restoration {
         && !node.log().hasLostStore();
   }
 
-  boolean isUnderWay() {
+  /** Whether the node has lately started on a backup, and no operator has finished that. */
+  public boolean isUnderWay() {
     return isRestored && !hasEnded && System.nanoTime() - began < LONGEST.toNanos();
   }
 

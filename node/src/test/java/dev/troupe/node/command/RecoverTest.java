@@ -3,6 +3,9 @@ package dev.troupe.node.command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import dev.troupe.node.Node;
 import dev.troupe.node.NodeBuilder;
 import dev.troupe.node.fixture.InJvmCluster;
@@ -21,26 +24,38 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
 
 /** {@code bin/troupe recover}, on real nodes. */
 @Cores(3)
 @SuppressWarnings("NullAway.Init")
 class RecoverTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Logger COMMANDS =
+      (Logger) LoggerFactory.getLogger("dev.troupe.node.admin.Commands");
 
   @TempDir Path folder;
   private final InJvmCluster nodes = new InJvmCluster();
+  private final ListAppender<ILoggingEvent> log = new ListAppender<>();
   private Topics<String> rooms;
   private Operator operator;
   private Position before;
 
+  @BeforeEach
+  void listenToTheLog() {
+    log.start();
+    COMMANDS.addAppender(log);
+  }
+
   @AfterEach
   void stop() {
     nodes.close();
+    COMMANDS.detachAppender(log);
   }
 
   /** D610. */
@@ -69,6 +84,7 @@ class RecoverTest {
     assertThat(post().epoch()).isNotEqualTo(before.epoch());
   }
 
+  /** D2180, as far as the log goes. */
   @Test
   void aRestoreShowsNothingThatLooksLikeALossAndEndsWell() throws IOException {
     fillAndCrash(3);
@@ -78,12 +94,18 @@ class RecoverTest {
     awaitStatus("To finish the restore, run 'bin/troupe recover'");
     assertThat(operator.run("recover", "--moved", "--yes").err()).contains("leave out --moved");
     operator.run("confirm", "--yes", "n0", "n1", "n2");
-    assertThat(awaitStatus("gone back to its backup")).doesNotContain("LOST");
+    assertThat(awaitStatus("gone back to its backup")).doesNotContain("LOST", "may be restarted");
+    assertThat(nodes.getFirst().state().set("marks", String.class).readAgreed())
+        .failsWithin(PATIENCE)
+        .withThrowableThat()
+        .withMessageContaining("a restore")
+        .withMessageNotContaining("may be lost");
 
     var said = operator.run("recover", "--yes");
 
     assertThat(said.status()).as("%s", said).isZero();
     assertThat(said.err()).doesNotContain("LOST");
+    assertThat(logged()).contains("written after the backup").doesNotContain("the loss of");
     awaitStatus("All is well");
     assertThat(rooms.get("hall").history(null, 10, null).join().messages()).hasSize(1);
   }
@@ -112,6 +134,7 @@ class RecoverTest {
     var said = operator.run("recover", "--yes");
 
     assertThat(said.err()).contains("MAY BE LOST");
+    assertThat(logged()).contains("accepted the loss of");
   }
 
   /** S414, and a member that is gone but whose port is not. */
@@ -172,6 +195,12 @@ class RecoverTest {
                         .join(),
                 it -> it instanceof Receipt.Accepted);
     return ((Receipt.Accepted) receipt).position();
+  }
+
+  private String logged() {
+    synchronized (log) {
+      return log.list.toString();
+    }
   }
 
   private String awaitStatus(String text) {
