@@ -729,6 +729,9 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [W1672](W1672-a-join-goes-unanswered-in-calm.md). A join or leave goes unanswered in calm
 - [W1760](W1760-a-post-follows-an-interruption.md). A post follows `interrupted`
 - [W1761](W1761-repeated-edits-end-a-node.md). Repeated edits of the leases end a node
+- [W2060](W2060-a-slow-node-holds-up-everybodys-joins.md). One slow node leaves joins of all nodes unconfirmed
+- [W2061](W2061-an-end-waits-for-nodes-it-does-not-concern.md). A leave waits for a slow node that it does not concern
+- [W2062](W2062-the-end-of-a-warden-ends-its-node.md). An overflow of the leases' process ends its node
 - [R1790](R1790-a-worker-at-a-brief-lock-is-replaced.md). A worker that waits at a brief lock is replaced
 - [T1791](T1791-an-owner-stays-closed-after-a-slow-spell.md). An owner goes on refusing after a slow spell
 - [T2090](T2090-rooms-wait-minutes-for-their-keys.md). After the loss of a zone, rooms wait for minutes for their keys

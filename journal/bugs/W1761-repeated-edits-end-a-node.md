@@ -8,6 +8,6 @@
 
 **Fix.** Each edit is sent once, and 16,384 are on their way to a grantor at most. They are sent again only when the answer to a later request shows that they were lost. A grantor that lacks edits passes on all revisions meanwhile, as before. So 29 peers can put about 12 MB of edits into a warden's mailbox.
 
-**What is left.** An overflow still ends the node, since a new warden would not know which users its node holds. Revocations ask again every 4 s, so a warden that got no turn at all for over a minute, on a node that stayed in reach, could still overflow.
+**What was left.** An overflow still ended the node, until [W2062](W2062-the-end-of-a-warden-ends-its-node.md).
 
 **Test.** `InterestTest`. It was written with the fix, and the overflow itself was not brought about again.

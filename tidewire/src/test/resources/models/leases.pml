@@ -16,6 +16,7 @@
 #define MAKE_UP 5
 #define HOLE_IS_AN_ADMISSION 6
 #define READ_AFTER_MOST_KNOW 7
+#define RECOUNT_AFTER_AN_END 8
 
 #define MOST(a) (a[0] + a[1] + a[2] >= 2)
 #define MOST_WHOLE ((granted[0] & whole[0]) + (granted[1] & whole[1]) + (granted[2] & whole[2]) >= 2)
@@ -38,6 +39,9 @@ bit trusts = 1;   /* Whenever its lease is held, it goes by a copy from before t
 
 /* The revocation. */
 bit confirmed[3], hasAdmitted[3], recounting[3], stands[3];
+bit isSpreading;
+bit hasEnded[3]; /* A term has ended there since the revocation began, or may have. */
+bit isCalm[3];   /* It has confirmed before that. */
 
 inline admit() {
   hasAdmitted[_pid] = hasAdmitted[_pid] || (confirmed[_pid] && (!term[_pid] ||
@@ -72,13 +76,17 @@ active [3] proctype Seat() {
        fi }
   :: d_step { trusts && (isOld[_pid] || !(isOld[0] || isOld[1] || isOld[2])) ->
        granted[_pid] = 0; isOld[_pid] = 0 }
-  :: d_step { trusts && !granted[_pid] -> term[_pid] = 0; oldTerm[_pid] = 0 }
+  :: d_step { trusts && !granted[_pid] ->
+       hasEnded[_pid] = hasEnded[_pid] || (isSpreading && (term[_pid] || oldTerm[_pid]));
+       term[_pid] = 0; oldTerm[_pid] = 0 }
   :: d_step { trusts && _pid == 0 -> /* A restart. */
+       hasEnded[_pid] = isSpreading;
        oldTerm[_pid] = oldTerm[_pid] || term[_pid];
        term[_pid] = 0; unaware[_pid] = 0; has[_pid] = 0; lacks[_pid] = 1; hasAdmitted[_pid] = confirmed[_pid] }
-  :: d_step { trusts && !confirmed[_pid] && !has[_pid] -> has[_pid] = 1; skipped[_pid] = unaware[_pid] }
+  :: d_step { trusts && isSpreading && !confirmed[_pid] && !has[_pid] -> has[_pid] = 1; skipped[_pid] = unaware[_pid] }
   :: d_step { trusts && has[_pid] && (!term[_pid] || unaware[_pid] || (skipped[_pid] && WITHOUT == MAKE_UP)) &&
        (!oldTerm[_pid] || WITHOUT == WAIT_AFTER_A_RESTART) ->
+       isCalm[_pid] = isCalm[_pid] || !hasEnded[_pid] || WITHOUT == RECOUNT_AFTER_AN_END;
        confirmed[_pid] = 1 }
   :: d_step { trusts && confirmed[_pid] && has[_pid] && !IS_MADE_UP -> has[_pid] = 0; lacks[_pid] = 1 }
   :: d_step { trusts && recounting[_pid] && (!hasAdmitted[_pid] || WITHOUT == RECOUNT) -> stands[_pid] = 1 }
@@ -97,8 +105,12 @@ active proctype Revocation() {
        fi
     fi;
     hasBegun = 1 }
-  d_step { MOST(confirmed) || WITHOUT == MAJORITY ->
-    recounting[0] = confirmed[0]; recounting[1] = confirmed[1]; recounting[2] = confirmed[2] }
-  MOST(stands) || (WITHOUT == MAJORITY && stands[0]);
+  isSpreading = 1;
+  if
+  :: MOST(isCalm)
+  :: d_step { MOST(confirmed) || WITHOUT == MAJORITY ->
+       recounting[0] = confirmed[0]; recounting[1] = confirmed[1]; recounting[2] = confirmed[2] }
+     MOST(stands) || (WITHOUT == MAJORITY && stands[0])
+  fi;
   assert(!(MOST(granted) && trusts))
 }

@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.lease;
 
+import dev.troupe.tidewire.stays.Effect;
 import dev.troupe.tidewire.stays.Revision;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,10 +18,17 @@ final class Batch {
   private final Set<Integer> shards = new HashSet<>();
   private final List<Revision> revisions = new ArrayList<>();
   private final CompletableFuture<Boolean> done = new CompletableFuture<>();
+  private boolean isAwaited;
 
   void add(int shard, List<Revision> more) {
     shards.add(shard);
     revisions.addAll(more);
+    isAwaited = isAwaited || more.stream().anyMatch(it -> !(it.effect() instanceof Effect.In));
+  }
+
+  /** Whether an answer waits for it, which that of a join does not. */
+  boolean isAwaited() {
+    return isAwaited;
   }
 
   boolean isFull() {

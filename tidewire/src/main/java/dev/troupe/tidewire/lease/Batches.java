@@ -6,7 +6,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -14,13 +13,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads one batch at a time to each set of seats. So the slower they answer, the more revisions
- * share each message. The clerks' notes bound what waits. Thread-safe.
+ * share each message. A few with ends may overtake it, since it may wait for a slow node that does
+ * not concern them. The clerks' notes bound what waits. Thread-safe.
  */
 final class Batches {
+  private static final int MOST_UNDER_WAY = 4;
+
+  private static final class Line {
+    final Deque<Batch> waiting = new ArrayDeque<>();
+    int underWay;
+  }
+
   private final Consumer<Batch> spread;
 
-  /** The sets of seats that have a batch under way, each with those that wait behind it. */
-  private final Map<Set<String>, Deque<Batch>> waiting = new HashMap<>();
+  /** For each set of seats that has a batch under way. */
+  private final Map<Set<String>, Line> lines = new HashMap<>();
 
   Batches(Consumer<Batch> spread) {
     this.spread = spread;
@@ -28,34 +35,37 @@ final class Batches {
 
   /** Returns the result of the batch that they go in. */
   CompletableFuture<Boolean> add(Set<String> seats, int shard, List<Revision> revisions) {
+    Batch batch;
     synchronized (this) {
-      if (waiting.get(seats) instanceof Deque<Batch> line) {
-        if (line.isEmpty() || line.getLast().isFull()) {
-          line.add(new Batch());
-        }
-        line.getLast().add(shard, revisions);
-        return line.getLast().done();
+      Deque<Batch> waiting = lines.computeIfAbsent(seats, _ -> new Line()).waiting;
+      if (waiting.isEmpty() || waiting.getLast().isFull()) {
+        waiting.add(new Batch());
       }
-      waiting.put(seats, new ArrayDeque<>());
+      batch = waiting.getLast();
+      batch.add(shard, revisions);
     }
-    var first = new Batch();
-    first.add(shard, revisions);
-    begin(seats, first);
-    return first.done();
+    beginNext(seats, 0);
+    return batch.done();
   }
 
-  private void begin(Set<String> seats, @Nullable Batch batch) {
-    if (batch != null) {
-      var _ = batch.done().thenRun(() -> begin(seats, takeNext(seats)));
+  private void beginNext(Set<String> seats, int ended) {
+    if (takeNext(seats, ended) instanceof Batch batch) {
+      var _ = batch.done().thenRun(() -> beginNext(seats, 1));
       spread.accept(batch);
     }
   }
 
-  private synchronized @Nullable Batch takeNext(Set<String> seats) {
-    Batch next = Objects.requireNonNull(waiting.get(seats)).poll();
-    if (next == null) {
-      waiting.remove(seats);
+  private synchronized @Nullable Batch takeNext(Set<String> seats, int ended) {
+    if (lines.get(seats) instanceof Line line) {
+      line.underWay -= ended;
+      if (line.waiting.peek() instanceof Batch next
+          && line.underWay < (next.isAwaited() ? MOST_UNDER_WAY : 1)) {
+        line.underWay++;
+        return line.waiting.remove();
+      } else if (line.underWay == 0) {
+        lines.remove(seats);
+      }
     }
-    return next;
+    return null;
   }
 }

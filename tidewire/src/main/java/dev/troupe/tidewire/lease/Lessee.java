@@ -71,8 +71,8 @@ final class Lessee {
   /** By the node's name. */
   private final Map<String, Source> sources = new TreeMap<>();
 
-  private final Keys held = new Keys(_ -> false);
-  private final Holdings holdings = new Holdings();
+  private final Keys held;
+  private final Holdings holdings;
 
   /** Each source has been told of the shards in which it has a seat here. */
   private List<Group> groups = List.of();
@@ -86,7 +86,9 @@ final class Lessee {
   private boolean isReviewDue;
   private boolean isCountDue;
 
-  Lessee(Context<LeaseMessage> self, Leases leases) {
+  Lessee(Context<LeaseMessage> self, Leases leases, Keys held, Holdings holdings) {
+    this.held = held;
+    this.holdings = holdings;
     this.self = self;
     this.leases = leases;
     askedAt = leases.nanoTime();
@@ -110,6 +112,8 @@ final class Lessee {
           var edits = new Interest(++series).toSend(date);
           leases.greet(node.name(), new Renew(self.pid(), date, null, 0, edits));
         }
+      } else if (renews && now - source.until >= 0) {
+        leases.greet(node.name(), request(source, date));
       } else if (renews || (greets && now - source.until >= 0) || isDue(source)) {
         renew(source, date);
       }
@@ -250,9 +254,12 @@ final class Lessee {
   }
 
   private void renew(Source source, long date) {
+    source.pid.send(request(source, date));
+  }
+
+  private Renew request(Source source, long date) {
     source.lacksAUser = false;
-    source.pid.send(
-        new Renew(self.pid(), date, source.pid, source.heard, source.interest.toSend(date)));
+    return new Renew(self.pid(), date, source.pid, source.heard, source.interest.toSend(date));
   }
 
   /** No two rounds of requests have the same date, however coarse the clock is. */
@@ -298,10 +305,8 @@ final class Lessee {
     }
   }
 
-  void release(View view) {
-    long now = leases.nanoTime();
-    leases.holdAllUntil(now);
-    leases.all(view).forEach(lease -> lease.holdUntil(now));
+  /** Call it once no lease is held. */
+  void release() {
     sources.values().forEach(source -> source.pid.send(new LeaseMessage.Release(self.pid())));
   }
 }

@@ -83,6 +83,7 @@ final class Account {
   private boolean isInDoubt;
 
   private boolean isInPass;
+  private boolean isAhead;
 
   Account(String user, RecentChanges recent, LongSupplier clock) {
     this.user = user;
@@ -146,6 +147,18 @@ final class Account {
 
   void add(Errand errand) {
     waiting.add(new Waiting(errand, clock.getAsLong()));
+    isAhead = false;
+  }
+
+  /** For a new account. The caller must make the pass. */
+  void beginPassAhead() {
+    isInPass = true;
+    isAhead = true;
+  }
+
+  /** Whether its pass was begun for an errand that has yet to come. */
+  boolean isAhead() {
+    return isAhead;
   }
 
   /** Returns whether a pass is due and none is under way. The caller must then make one. */
@@ -154,6 +167,7 @@ final class Account {
       return false;
     }
     isInPass = true;
+    isAhead = false;
     return true;
   }
 

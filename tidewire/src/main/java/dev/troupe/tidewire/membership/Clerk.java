@@ -39,7 +39,8 @@ import org.slf4j.LoggerFactory;
  * </ol>
  *
  * <p>After a stale answer the user stays in the note for a moment, and the promise is kept. So the
- * next try begins at step 3.
+ * next try begins at step 3. So does a change that was {@linkplain Memberships#expect expected},
+ * whose pass is begun ahead and then waits for it.
  *
  * <p>Users go through these steps each at its own pace, so a record that is out of reach holds up
  * no other. All that reach a step while its last write is open share the next.
@@ -66,6 +67,9 @@ final class Clerk implements Behavior<ClerkMessage> {
   private static final long FOR_A_RETRY = Duration.ofSeconds(2).toNanos();
   private static final int MOST_KEPT = 512;
 
+  /** A crowd waits for its turns and not for its rounds, so no pass is begun ahead for it. */
+  private static final int MOST_AHEAD = 128;
+
   private record Promised(Account account, RecordPromise<Stays> promise, Stays stays) {}
 
   private record Kept(Promised pass, long until) {}
@@ -79,6 +83,9 @@ final class Clerk implements Behavior<ClerkMessage> {
 
   /** Oldest first. Each of these accounts stays open, and so in the note. */
   private final SequencedMap<Account, Kept> kept = new LinkedHashMap<>();
+
+  /** The passes that were begun ahead, and wait for their change before step 3. Oldest first. */
+  private final SequencedMap<Account, Kept> ahead = new LinkedHashMap<>();
 
   /** The steps that have failed. They are made again at the next look. */
   private final List<Runnable> failed = new ArrayList<>();
@@ -96,7 +103,7 @@ final class Clerk implements Behavior<ClerkMessage> {
   Clerk(Office office, Saved<Note> note) {
     this.office = office;
     this.note = note;
-    joins = new JoinLine(office::nanoTime);
+    joins = new JoinLine(office::nanoTime, office::members);
     busyAt = office.nanoTime();
     recent = new RecentChanges(busyAt - (isClosed() ? LINGER.toNanos() : 0));
   }
@@ -119,6 +126,7 @@ final class Clerk implements Behavior<ClerkMessage> {
         admitJoins();
       }
       case Errand errand -> accept(errand);
+      case ClerkMessage.Expect(var user) -> expect(user);
       case ClerkMessage.Resume _ -> {} // Each run takes up the note as it starts.
       case Due.LOOK -> look();
     }
@@ -161,7 +169,19 @@ final class Clerk implements Behavior<ClerkMessage> {
     } else {
       Account account = account(errand.user());
       account.add(errand);
-      proceed(account);
+      if (ahead.remove(account) instanceof Kept(var pass, var _)) {
+        commit(pass);
+      } else {
+        proceed(account);
+      }
+    }
+  }
+
+  private void expect(String user) {
+    if (joins.isEmpty() && accounts.size() < MOST_AHEAD && !accounts.containsKey(user)) {
+      Account account = account(user);
+      account.beginPassAhead();
+      beginPass(account);
     }
   }
 
@@ -281,8 +301,16 @@ final class Clerk implements Behavior<ClerkMessage> {
           if (!promised.isEmpty()) {
             saveNoteSoon();
           }
-          batch.forEach(this::commit);
+          batch.forEach(this::onNoted);
         });
+  }
+
+  private void onNoted(Promised pass) {
+    if (pass.account().isAhead()) {
+      ahead.put(pass.account(), new Kept(pass, office.nanoTime() + FOR_A_RETRY));
+    } else {
+      commit(pass);
+    }
   }
 
   private Note presentNote() {
@@ -401,6 +429,9 @@ final class Clerk implements Behavior<ClerkMessage> {
     steps.forEach(Runnable::run);
     while (!kept.isEmpty() && office.nanoTime() - kept.firstEntry().getValue().until() > 0) {
       dropIfClosed(kept.pollFirstEntry().getKey());
+    }
+    while (!ahead.isEmpty() && office.nanoTime() - ahead.firstEntry().getValue().until() > 0) {
+      commit(ahead.pollFirstEntry().getValue().pass());
     }
     listing.retry();
     joins.expire();

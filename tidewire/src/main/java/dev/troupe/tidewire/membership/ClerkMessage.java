@@ -29,6 +29,9 @@ sealed interface ClerkMessage {
   /** Asks to drop the user's {@link Spares}, if the record can be put on three disks. */
   record DropSpares(String user, Pid<Boolean> reply) implements Errand {}
 
+  /** See {@link Memberships#expect}. */
+  record Expect(String user) implements ClerkMessage {}
+
   /** The reminder that starts a clerk whose note has outlived it. */
   @TypeName("tidewire.ResumeClerk")
   record Resume() implements ClerkMessage {}

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -20,7 +21,12 @@ final class JoinLine {
   /** A join weighs 1, and so much more unless it shares the write of its room's list. */
   private static final int WRITE_OF_A_LIST = 15;
 
+  /**
+   * In a cluster of three. A larger one's nodes have fewer clerks, and each of those as much more,
+   * or one whose node is only slow would refuse its ordinary flow.
+   */
   private static final int LEAST_WINDOW = 192;
+
   private static final int FIRST_WINDOW = 1024;
   private static final int MOST_WINDOW = 65_536;
   private static final int MOST_WAITING = 8192;
@@ -39,6 +45,7 @@ final class JoinLine {
   private record Turn(List<String> rooms, long since) {}
 
   private final LongSupplier clock;
+  private final IntSupplier members;
 
   /** By user, since those of one share a pass. */
   private final SequencedMap<String, List<Waiter>> waiting = new LinkedHashMap<>();
@@ -53,7 +60,8 @@ final class JoinLine {
   private int openJoins;
   private double window = FIRST_WINDOW;
 
-  JoinLine(LongSupplier clock) {
+  JoinLine(LongSupplier clock, IntSupplier members) {
+    this.members = members;
     this.clock = clock;
   }
 
@@ -87,7 +95,8 @@ final class JoinLine {
     if (turns.get(user) instanceof Turn turn) {
       long time = clock.getAsLong() - turn.since();
       int sign = time > SLOW ? -1 : time < PROMPT && waiters > 0 ? 1 : 0;
-      window = Math.clamp(window + sign * endTurn(user) / 2.0, LEAST_WINDOW, MOST_WINDOW);
+      int least = LEAST_WINDOW * Math.clamp(members.getAsInt(), 3, Memberships.CLERKS) / 3;
+      window = Math.clamp(window + sign * endTurn(user) / 2.0, least, MOST_WINDOW);
     }
   }
 

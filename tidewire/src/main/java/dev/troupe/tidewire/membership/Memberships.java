@@ -25,7 +25,13 @@ import java.util.function.Supplier;
 public final class Memberships {
   /** The messages that cross nodes or are stored, for the node to register. */
   public static final List<Class<?>> MESSAGES =
-      List.of(ClerkMessage.class, Verdict.class, Stays.class, Revision.class, Leases.MESSAGES);
+      List.of(
+          ClerkMessage.class,
+          Verdict.class,
+          Stays.class,
+          Revision.class,
+          ClerkMoves.HowLong.class,
+          Leases.MESSAGES);
 
   /** Makes a room's name the key of its list of members. */
   public static final String MEMBERS_OF = "members/";
@@ -46,6 +52,7 @@ public final class Memberships {
   private final Leases leases;
   private final Supplier<CompletableFuture<Void>> whenUsable;
   private final KeepAlive<ClerkMessage> clerks;
+  private final ClerkMoves moves;
 
   /**
    * Holds no lease until {@link #start}.
@@ -63,6 +70,7 @@ public final class Memberships {
     this.whenUsable = whenUsable;
     records = node.recordStore(RECORDS, Stays.class, Stays.NONE);
     leases = new Leases(node, STAYS_OF, listener);
+    moves = new ClerkMoves(node, records, this::clerk);
     var office = new NodesOffice();
     clerks =
         node.keepWithNotes(
@@ -128,6 +136,16 @@ public final class Memberships {
   }
 
   /**
+   * Says that a change will probably follow within two seconds. The clerk then takes its first
+   * steps while the caller finds out what to ask for. It has no other effect.
+   */
+  public void expect(String user) {
+    if (isUsable()) {
+      clerk(user).send(new ClerkMessage.Expect(user));
+    }
+  }
+
+  /**
    * Asks for a change. It may be sent again as it is, at any time.
    *
    * @return fails if the outcome is unknown, after {@code patience} at the latest
@@ -184,10 +202,6 @@ public final class Memberships {
     return whenUsable.get().state() == Future.State.SUCCESS;
   }
 
-  private int members() {
-    return node.cluster().view().map(view -> view.members().size()).orElse(1);
-  }
-
   private Kept<ClerkMessage> clerk(String user) {
     return clerks.get(Integer.toString(clerkNumber(user)));
   }
@@ -199,7 +213,7 @@ public final class Memberships {
   private final class NodesOffice implements Office {
     @Override
     public CompletableFuture<RecordPromise<Stays>> promise(String user) {
-      return records.promise(user);
+      return moves.timing(user, records.promise(user));
     }
 
     @Override
@@ -228,6 +242,11 @@ public final class Memberships {
     @Override
     public boolean reachesThreeDisks() {
       return 1 + node.cluster().reachable().size() >= Math.min(3, members());
+    }
+
+    @Override
+    public int members() {
+      return node.cluster().view().map(view -> view.members().size()).orElse(1);
     }
 
     @Override

@@ -25,5 +25,8 @@ interface Office {
   /** Whether enough nodes are in reach for shared state to take a write. */
   boolean reachesThreeDisks();
 
+  /** How many nodes share the clerks. */
+  int members();
+
   long nanoTime();
 }

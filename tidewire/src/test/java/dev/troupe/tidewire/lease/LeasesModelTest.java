@@ -25,6 +25,7 @@ class LeasesModelTest {
   @ValueSource(
       strings = {
         "RECOUNT",
+        "RECOUNT_AFTER_AN_END",
         "WAIT_AFTER_A_RESTART",
         "CHECK_AFTER_A_LAPSE",
         "MAJORITY",

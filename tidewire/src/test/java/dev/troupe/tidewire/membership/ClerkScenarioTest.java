@@ -68,6 +68,10 @@ class ClerkScenarioTest {
       if (random.nextInt(4) == 0) {
         read(world, users.get(random.nextInt(users.size())));
       }
+      if (seed % 3 == 0) {
+        var expect = new ClerkMessage.Expect(users.get(random.nextInt(users.size())));
+        world.agenda.send(() -> world.deliver(expect));
+      }
       if (withFloods && turn % 20 == 10) {
         flood(world, turn);
       }

@@ -134,6 +134,49 @@ class ClerkTest {
   }
 
   @Test
+  void aChangeThatWasExpectedNeedsOnlyItsCommit() {
+    world.deliver(new ClerkMessage.Expect("ada"));
+    world.run(A_WHILE);
+    int saves = world.saves;
+
+    var joined = join("ada", "hall");
+    var savesByThen = joined.thenApply(_ -> world.saves);
+    world.run(A_MOMENT);
+
+    assertThat(joined.getNow(null)).isInstanceOf(Done.class);
+    assertThat(savesByThen).isCompletedWithValue(saves);
+  }
+
+  @Test
+  void oneThatNeverComesLeavesNothingBehind() {
+    Done joined = (Done) await(join("ada", "hall"));
+    world.run(A_WHILE);
+
+    world.deliver(new ClerkMessage.Expect("ada"));
+    world.run(Clerk.LINGER.multipliedBy(2));
+
+    assertThat(ada.replicas.chosen().asBase()).isEqualTo(joined.touched());
+    assertThat(world.note).isEqualTo(Note.NONE);
+    assertThat(world.isClerkRunning()).isFalse();
+  }
+
+  /** W2060. Twenty joins a second are a clerk's share on thirty machines. */
+  @Test
+  void aSlowNodeOfALargeClusterTakesItsOrdinaryFlowOfJoins() {
+    world.members = 30;
+    world.forEachWrite = A_WHILE;
+    var joins = new ArrayList<CompletableFuture<Verdict>>();
+
+    for (int user = 0; user < 600; user++) {
+      joins.add(join("user " + user, "room " + user));
+      world.run(Duration.ofMillis(50));
+    }
+    world.run(A_WHILE.plus(A_MOMENT));
+
+    assertThat(joins).allMatch(it -> it.getNow(null) instanceof Done);
+  }
+
+  @Test
   void theTryThatFollowsAStaleOneNeedsOnlyItsCommit() {
     Done joined = (Done) await(join("ada", "hall"));
     var stale = remove("ada", "hall", Version.NONE);

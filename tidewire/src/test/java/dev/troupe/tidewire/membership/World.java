@@ -86,6 +86,7 @@ final class World {
   boolean takesSpreads = true;
   Duration forEachWrite = Duration.ZERO;
   Duration betweenWrites = Duration.ZERO;
+  int members = 3;
   int saves;
   int listWrites;
 
@@ -251,6 +252,11 @@ final class World {
       @Override
       public boolean reachesThreeDisks() {
         return true;
+      }
+
+      @Override
+      public int members() {
+        return members;
       }
 
       @Override

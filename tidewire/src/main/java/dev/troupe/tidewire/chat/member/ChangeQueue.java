@@ -19,16 +19,28 @@ public final class ChangeQueue {
   /** That leaves a change half of its time. */
   private static final long LONGEST_WAIT = ANSWER_WITHIN.toNanos() / 2;
 
+  private static final long BETWEEN_ANNOUNCEMENTS = Duration.ofMillis(1).toNanos();
+
   private record Waiter(
       CompletableFuture<Boolean> turn, CompletableFuture<Boolean> over, long since) {}
 
   private final LongSupplier clock;
   private final Queue<Waiter> waiting = new ArrayDeque<>();
   private int free;
+  private long announcedAt;
 
   public ChangeQueue(int places, LongSupplier clock) {
     this.clock = clock;
     free = places;
+    announcedAt = clock.getAsLong() - BETWEEN_ANNOUNCEMENTS;
+  }
+
+  /** Whether a change may be announced to its clerk before its turn. Most of a crowd's may not. */
+  public synchronized boolean mayAnnounce() {
+    long now = clock.getAsLong();
+    boolean may = waiting.isEmpty() && now - announcedAt >= BETWEEN_ANNOUNCEMENTS;
+    announcedAt = may ? now : announcedAt;
+    return may;
   }
 
   /**

@@ -129,12 +129,14 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
   /** An import that follows an earlier stay gets posts from now on, or some would come twice. */
   private void prepare(Context<Try> self) {
     if (kind == Kind.LEAVE && needsEnd) {
+      enrolments.announce(user);
       self.onComplete(enrolments.findEnd(room), end -> remove(self, end), _ -> remove(self, null));
     } else if (kind == Kind.LEAVE) {
       remove(self, null);
     } else if (kind == Kind.IMPORT && base.equals(Version.NONE)) {
       awaitTurn(self, new Effect.In(room, Stay.LONG_AGO));
     } else {
+      enrolments.announce(user);
       self.onComplete(
           enrolments.rooms().get(room).head(),
           head ->

@@ -64,4 +64,11 @@ public record Enrolments(
                     ? CompletableFuture.failedFuture(failure)
                     : head);
   }
+
+  /** Call it before a change reads its room's head. */
+  public void announce(String user) {
+    if (queue.mayAnnounce()) {
+      memberships.expect(user);
+    }
+  }
 }

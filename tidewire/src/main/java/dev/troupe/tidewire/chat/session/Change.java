@@ -140,6 +140,7 @@ public final class Change {
         Verdicts.of(() -> chat.hooks().mayJoin(session.client.user(), room)),
         isAllowed -> {
           if (isAllowed) {
+            chat.enrolments().announce(session.client.user());
             then(
                 chat.rooms().get(room).head(),
                 head -> submit(new Effect.In(room, head), base, isThere));
@@ -151,6 +152,7 @@ public final class Change {
 
   /** No head is read of a room that the user is not in, since that would let anyone open any. */
   private void prepareLeave(Version base, boolean isMember) {
+    chat.enrolments().announce(session.client.user());
     CompletableFuture<Boolean> isThere = session.isThereAfter(base);
     var blind = new Effect.Out(room, null, false);
     Function<Position, Effect> at = until -> new Effect.Out(room, until, false);
