@@ -159,7 +159,7 @@ public final class OfferServer {
 
   private static long wholeThrough(Entries entries, int shard, Mention theirs, boolean isMerged) {
     Bytes name = theirs.digest().name();
-    return isMerged || !theirs.digest().addsTo(entries.get(shard, name).digest())
+    return isMerged || !entries.blocks().isBehind(shard, theirs.digest())
         ? entries.blocks().wholeThrough(shard, name, theirs.chain())
         : LogReply.Whole.BEHIND;
   }

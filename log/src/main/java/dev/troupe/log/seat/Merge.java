@@ -81,7 +81,7 @@ final class Merge {
     for (Roster.Seat seat : roster.seats()) {
       NodeId node = seat.node();
       if (!hasChosen && !voters.contains(node) && (asksOwnStore || !node.equals(merges.self))) {
-        var nothing = new MergePage<EntryDigest>(List.of(), Optional.of(Bytes.EMPTY));
+        var nothing = new MergePage.Known(Bytes.EMPTY, Optional.of(Bytes.EMPTY));
         merges.compare(
             this,
             node,
@@ -198,7 +198,7 @@ final class Merge {
     int times = scale;
     merges.onRows(
         this,
-        entries -> MergePage.ofDigests(entries, shard, after, times),
+        entries -> new MergePage.Known(MergePage.ofDigests(entries, shard, after, times)),
         known -> merges.comparePage(this, sources.element(), after, known, this::onCompared));
   }
 

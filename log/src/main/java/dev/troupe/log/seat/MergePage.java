@@ -1,6 +1,8 @@
 package dev.troupe.log.seat;
 
 import dev.troupe.log.store.Entries;
+import dev.troupe.log.store.PackedDigests;
+import dev.troupe.log.store.ScannedEntry;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.EntryDigest;
 import dev.troupe.log.wire.Head;
@@ -8,12 +10,12 @@ import dev.troupe.log.wire.LogMessage.Compare;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 
 /**
  * Some of a shard's entries, which took a bounded effort to read.
@@ -28,6 +30,13 @@ record MergePage<T>(List<T> items, Optional<Bytes> through) {
 
   /** A page may have so many times the entries, and half as many times the bytes. */
   static final int LARGEST_SCALE = 8;
+
+  /** The {@link PackedDigests} of a range of names, which ends as a page does. */
+  record Known(Bytes digests, Optional<Bytes> through) {
+    Known(MergePage<EntryDigest> page) {
+      this(PackedDigests.pack(page.items()), page.through());
+    }
+  }
 
   private static int mostBytes(int scale) {
     return MOST_BYTES * Math.min(scale, LARGEST_SCALE / 2);
@@ -53,30 +62,47 @@ record MergePage<T>(List<T> items, Optional<Bytes> through) {
   static MergePage<EntryDigest> ofDigests(Entries entries, int shard, Bytes after, int scale) {
     List<EntryDigest> digests = new ArrayList<>();
     var through =
-        scan(entries, shard, after, Optional.empty(), scale, it -> digests.add(it.digest()));
+        scan(
+            entries,
+            shard,
+            after,
+            Optional.empty(),
+            scale,
+            it -> {
+              digests.add(it.digest());
+              return 0;
+            });
     return new MergePage<>(digests, through);
   }
 
   /** What this disk has and the asker lacks. */
   static MergePage<SeatEntry> ofNewer(Entries entries, Compare request) {
-    Map<Bytes, EntryDigest> known = new LinkedHashMap<>();
-    request.known().forEach(digest -> known.put(digest.name(), digest));
+    Deque<EntryDigest> known = new ArrayDeque<>(PackedDigests.unpack(request.known()));
+    List<EntryDigest> withoutHeadHere = new ArrayList<>();
     List<SeatEntry> newer = new ArrayList<>();
-    Consumer<SeatEntry> visitor =
-        entry -> {
-          EntryDigest theirs = known.get(entry.name());
-          if (theirs == null || entry.digest().addsTo(theirs)) {
-            newer.add(entry);
+    ToIntFunction<ScannedEntry> visitor =
+        scanned -> {
+          EntryDigest own = scanned.digest();
+          while (!known.isEmpty() && known.element().name().compareTo(own.name()) < 0) {
+            withoutHeadHere.add(known.remove());
           }
-          if (!entry.head().version().equals(Version.NONE)) {
-            known.remove(entry.name());
+          EntryDigest theirs =
+              !known.isEmpty() && known.element().name().equals(own.name()) ? known.remove() : null;
+          if (theirs != null && own.version().equals(Version.NONE)) {
+            withoutHeadHere.add(theirs);
           }
+          if (theirs != null && !own.addsTo(theirs)) {
+            return 0;
+          }
+          newer.add(scanned.entry());
+          return newer.getLast().weight();
         };
     var through =
         scan(
             entries, request.shard(), request.after(), request.through(), request.scale(), visitor);
+    withoutHeadHere.addAll(known);
     Head swept = entries.floor(request.shard()).complete(Head.NONE);
-    for (EntryDigest theirs : known.values()) {
+    for (EntryDigest theirs : withoutHeadHere) {
       if (!theirs.version().equals(Version.NONE)
           && swept.version().isAbove(theirs.version())
           && (through.isEmpty() || theirs.name().compareTo(through.get()) <= 0)) {
@@ -91,24 +117,28 @@ record MergePage<T>(List<T> items, Optional<Bytes> through) {
       Entries entries, int shard, Bytes after, long longAgoMillis) {
     Ballot swept = entries.floor(shard).swept();
     List<EntryDigest> digests = new ArrayList<>();
-    Consumer<SeatEntry> visitor =
-        entry -> {
+    ToIntFunction<ScannedEntry> visitor =
+        scanned -> {
+          SeatEntry entry = scanned.entry();
           if (entries.expiries().isSpentAt(entry, longAgoMillis)
               && !entry.promise().isAbove(swept)) {
             digests.add(entry.digest());
           }
+          return entry.weight();
         };
+
     var through = scan(entries, shard, after, Optional.empty(), 1, visitor);
     return new MergePage<>(digests, through);
   }
 
+  /** The visitor returns the weight of what it has taken. */
   private static Optional<Bytes> scan(
       Entries entries,
       int shard,
       Bytes after,
       Optional<Bytes> through,
       int scale,
-      Consumer<SeatEntry> visitor) {
+      ToIntFunction<ScannedEntry> visitor) {
     var progress =
         new Object() {
           Bytes last = after;
@@ -116,7 +146,7 @@ record MergePage<T>(List<T> items, Optional<Bytes> through) {
           long bytes;
           boolean isCut;
         };
-    entries.scan(
+    entries.skim(
         shard,
         after,
         entry -> {
@@ -126,10 +156,9 @@ record MergePage<T>(List<T> items, Optional<Bytes> through) {
           progress.isCut =
               progress.count >= MOST_ENTRIES * scale || progress.bytes >= mostBytes(scale);
           if (!progress.isCut) {
-            visitor.accept(entry);
+            progress.bytes += Math.max(visitor.applyAsInt(entry), entry.bytesRead());
             progress.last = entry.name();
             progress.count++;
-            progress.bytes += entry.weight();
           }
           return !progress.isCut;
         });

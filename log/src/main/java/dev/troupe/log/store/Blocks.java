@@ -1,9 +1,12 @@
 package dev.troupe.log.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.Detail;
+import dev.troupe.log.wire.EntryDigest;
 import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.LogQuestion.Fetch;
 import dev.troupe.log.wire.LogReply.Fetched;
@@ -15,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +40,9 @@ public final class Blocks {
 
   private static final int REPAIR_BYTES = 128 << 10;
 
+  /** About 3,000 names. A shard may have 40,000, and its pages follow each other. */
+  private static final int LISTING_BYTES = 1 << 20;
+
   /**
    * What a name lacks.
    *
@@ -46,14 +53,20 @@ public final class Blocks {
   public record Lack(long wholeThrough, @Nullable Fetch gap, long bytes) {}
 
   /**
-   * One name, as {@link #list} finds it.
+   * One name with a chain, as {@link #list} finds it.
    *
    * @param filedThrough the offset below its head's block
    * @param mayLack if not, {@link #lackOf} has nothing to do
    * @param mayHaveDeleted if not, {@link #deleted} has nothing
    */
-  public record Listed(
-      Bytes name, boolean hasChain, long filedThrough, boolean mayLack, boolean mayHaveDeleted) {}
+  public record Listed(Bytes name, long filedThrough, boolean mayLack, boolean mayHaveDeleted) {}
+
+  /**
+   * Some of a shard's names, in order.
+   *
+   * @param through the last name that was looked at, or none if the shard has no more
+   */
+  public record Listing(List<Listed> names, Optional<Bytes> through) {}
 
   private final Entries entries;
   private final Draft draft;
@@ -195,8 +208,21 @@ public final class Blocks {
     entries.write(slot);
   }
 
+  /** Whether this seat would learn something from another's entry. */
+  public boolean isBehind(int shard, EntryDigest theirs) {
+    return theirs.addsTo(
+        entries.outlineIfWhole(shard, theirs.name()) instanceof EntryOutline own
+            ? new EntryDigest(theirs.name(), own.promise(), own.version())
+            : entries.get(shard, theirs.name()).digest());
+  }
+
   /** Up to this offset it needs none of the blocks that a seat with that chain has. */
   public long wholeThrough(int shard, Bytes name, Chain theirs) {
+    if (entries.outlineIfWhole(shard, name) instanceof EntryOutline own
+        && own.newest() instanceof EntryOutline.Newest newest
+        && newest.epoch() == theirs.epoch().id()) {
+      return (newest.end().equals(theirs.newest().end()) ? newest.end() : newest.start()).offset();
+    }
     LogSlot slot = entries.slot(shard, name);
     if (!(slot.entry.head().chain() instanceof Chain chain)) {
       return 0;
@@ -220,25 +246,35 @@ public final class Blocks {
             && slot.top > Math.max(slot.whole, chain.newest().after()));
   }
 
-  /** So many of a shard's names above one, or all that are left. It reads no blocks. */
-  public List<Listed> list(int shard, Bytes after, int count) {
-    List<Listed> page = new ArrayList<>();
-    entries.scanWithBlocks(
+  /** The next of a shard's names above one. It reads no blocks. */
+  public Listing list(int shard, Bytes after) {
+    List<Listed> names = new ArrayList<>();
+    List<Bytes> through = new ArrayList<>();
+    long enough = entries.bytesTouched() + LISTING_BYTES;
+    entries.skim(
         shard,
         after,
-        (stored, entry, mayLack) ->
-            page.add(listed(stored, entry, mayLack)) && page.size() < count);
-    return page;
+        scanned -> {
+          if (scanned.outline.newest() != null) {
+            names.add(listed(scanned));
+          }
+          if (entries.bytesTouched() >= enough) {
+            through.add(scanned.name());
+          }
+          return through.isEmpty();
+        });
+    return new Listing(names, through.stream().findAny());
   }
 
-  private static Listed listed(LogSlot stored, SeatEntry entry, boolean mayLack) {
-    if (!(entry.head().chain() instanceof Chain chain)) {
-      return new Listed(entry.name(), false, 0, false, false);
-    }
-    Block newest = chain.newest();
-    boolean mayHaveDeleted =
-        (stored.whole > 0 && !stored.hasFirst) || (newest.count() > 0 && !newest.hasRecords());
-    return new Listed(entry.name(), true, newest.after(), mayLack || lacks(stored), mayHaveDeleted);
+  private Listed listed(ScannedEntry scanned) {
+    LogSlot stored = scanned.stored();
+    EntryOutline.Newest newest = requireNonNull(scanned.outline.newest());
+    boolean isEmptied = newest.end().offset() > newest.start().offset() && newest.weight() == 0;
+    return new Listed(
+        scanned.name(),
+        newest.start().offset(),
+        entries.mayLack(scanned) || lacks(stored),
+        (stored.whole > 0 && !stored.hasFirst) || isEmptied);
   }
 
   /** Looks for the name's lowest gap. */

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record EntryOutline(
     Ballot promise, Version version, int reminders, @Nullable Newest newest) {
+  static final EntryOutline NONE = new EntryOutline(Ballot.NONE, Version.NONE, 0, null);
+
   private static final long MIXER = 0x9E3779B97F4A7C15L;
 
   /** Where the block in a head lies in its log, and what it {@linkplain Block#weight weighs}. */

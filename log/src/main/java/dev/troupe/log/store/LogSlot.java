@@ -21,6 +21,10 @@ final class LogSlot {
   static final long NEVER = Long.MAX_VALUE;
 
   private static final int HEADER_BYTES = 1 + 9 * Long.BYTES;
+
+  /** Those between a row's format and its entry. */
+  private static final int BYTES_OF_FIGURES = 7 * Long.BYTES;
+
   private static final byte[] NOTHING = {};
 
   /** Blocks are deleted once they are over their limit by this part of it, so many at a time. */
@@ -152,6 +156,21 @@ final class LogSlot {
     } else {
       draft.scanChanges(from, to, visitor);
     }
+  }
+
+  static long writtenBelowIn(byte @Nullable [] row) {
+    return row == null ? 0 : LogLayout.open(row).getLong();
+  }
+
+  /** That of the entry in a head's row. */
+  static EntryOutline outlineIn(Bytes name, byte @Nullable [] row) {
+    if (row == null) {
+      return EntryOutline.NONE;
+    }
+    var in = new PackedInput(row, LogLayout.open(row).position() + BYTES_OF_FIGURES);
+    return in.peek() < 0
+        ? EntryLayout.readOutline(in)
+        : EntryOutline.of(EntryLayout.read(name, in));
   }
 
   private SeatEntry read(byte[] bytes) {

@@ -26,6 +26,9 @@ public final class RowJobs {
 
   private static final long QUIET_AFTER_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** Reads wait behind it. */
+  private static final long LONGEST_OWN_SYNC_NANOS = Duration.ofMillis(10).toNanos();
+
   /** The writing thread's side. */
   interface Gate extends StoreThreads.Owner {
     /** Runs a task in a step, once the store was opened and all earlier commits have ended. */
@@ -201,6 +204,7 @@ public final class RowJobs {
     private Host.@Nullable Scheduled timer;
     private boolean maySeal;
     private Stage stage = Stage.FREE;
+    private volatile long lastSyncNanos = Long.MAX_VALUE;
 
     /** The jobs whose results rest on a draft that is not written yet. */
     private final List<StripeQueues.Done> held = new ArrayList<>();
@@ -294,15 +298,33 @@ public final class RowJobs {
       Ran ran = queues.run(offer, entries, sliceNanos);
       long sealedFrom = host.nanoTime();
       boolean maySealMore = seals && sealFor(entries, sliceNanos);
-      return new Batch(ran, maySealMore, write(entries, at), began, sealedFrom, host.nanoTime());
+      Outcome outcome = write(entries, at, began - readySince);
+      return new Batch(ran, maySealMore, outcome, began, sealedFrom, host.nanoTime());
     }
 
-    private static Outcome write(Entries entries, Stage at) {
-      if (at == Stage.SYNCED || (at == Stage.FREE && !entries.needsSync())) {
-        return new Outcome.Written(entries.writeChanges());
+    /**
+     * Another thread's sync costs two more ways through the protocol's thread, during which nothing
+     * but reads is done. So the stripe syncs by itself while that has been quicker.
+     */
+    private Outcome write(Entries entries, Stage at, long wayNanos) {
+      if (at == Stage.FREE && entries.needsSync() && entries.isWriteDue()) {
+        Runnable sync = timed(entries.appendPayloads());
+        if (lastSyncNanos >= Math.min(2 * wayNanos, LONGEST_OWN_SYNC_NANOS)) {
+          return new Outcome.Held(entries.changedShards(), sync);
+        }
+        sync.run();
       }
-      Runnable sync = at == Stage.FREE && entries.isWriteDue() ? entries.appendPayloads() : null;
-      return new Outcome.Held(entries.changedShards(), sync);
+      return at == Stage.SYNCED || (at == Stage.FREE && !entries.needsSync())
+          ? new Outcome.Written(entries.writeChanges())
+          : new Outcome.Held(entries.changedShards(), null);
+    }
+
+    private Runnable timed(Runnable sync) {
+      return () -> {
+        long began = host.nanoTime();
+        sync.run();
+        lastSyncNanos = host.nanoTime() - began;
+      };
     }
 
     /** A clock that does not move gives it one step. */

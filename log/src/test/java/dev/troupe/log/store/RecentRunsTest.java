@@ -69,14 +69,14 @@ class RecentRunsTest {
     Bytes name = NAMES.getFirst();
     post(name, 30);
     store.sealAll();
-    assertThat(entries.blocks().list(0, Bytes.EMPTY, 1).getFirst().mayHaveDeleted()).isFalse();
+    assertThat(entries.blocks().list(0, Bytes.EMPTY).names().getFirst().mayHaveDeleted()).isFalse();
 
     var rules = List.of(new Cutoff.Rule(name, new KeptLimits(1_000, 1_000), true));
     entries.blocks().expire(entries.slot(0, name), new Cutoff(1L << 40, rules));
     post(name, 30);
     store.sealAll();
 
-    assertThat(entries.blocks().list(0, Bytes.EMPTY, 1).getFirst().mayHaveDeleted()).isTrue();
+    assertThat(entries.blocks().list(0, Bytes.EMPTY).names().getFirst().mayHaveDeleted()).isTrue();
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Cutoff;
+import dev.troupe.log.wire.EntryDigest;
 import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.KeptLimits;
@@ -27,6 +28,7 @@ class SealingTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private int undoubted;
+  private int toldFromMemory;
 
   @Test
   void itEndsWithTheSameRowsAndNeverOverlooksAGap() {
@@ -34,6 +36,7 @@ class SealingTest {
       compareOneHistory(1 << random.nextInt(3, 10));
     }
     assertThat(undoubted).isBetween(10_000, 35_000);
+    assertThat(toldFromMemory).isGreaterThan(5_000);
   }
 
   @Test
@@ -61,6 +64,7 @@ class SealingTest {
     var chain = new Chain(new Epoch(1, 0, 0, 7), 0, 1_000, 1_000, 0, Block.origin(7));
     Head head = Head.NONE.with(new Version(new Ballot(1, 1), 0)).with(chain);
     for (int step = 0; step < 60; step++) {
+      Head before = head;
       head = successorOf(head, rarity);
       if (happens(rarity)) {
         continue;
@@ -71,10 +75,13 @@ class SealingTest {
       prompt.sealAll();
       if (!mayLack) {
         undoubted++;
-        assertThat(prompt.stripe(0).blocks().list(0, Bytes.EMPTY, 1).getFirst().mayLack())
+        assertThat(prompt.stripe(0).blocks().list(0, Bytes.EMPTY).names().getFirst().mayLack())
             .isFalse();
       }
       assertThat(late.syncedHeads().get(0, NAME)).isEqualTo(entry);
+      compareWhatASpareIsTold(late, prompt, before);
+      compareWhatASpareIsTold(late, prompt, head);
+      compareWhatASpareIsTold(late, prompt, head.with(head.version().next()));
       if (happens(4 * rarity)) {
         List.of(late, prompt).forEach(it -> it.heads().delete(0, entry.digest()));
       }
@@ -88,12 +95,27 @@ class SealingTest {
     assertThat(late.stripe(0).usedBytes()).isEqualTo(prompt.stripe(0).usedBytes());
   }
 
+  /** Memory may answer for a name whose changes are not sealed, and must claim no more. */
+  private void compareWhatASpareIsTold(OpenStore late, OpenStore prompt, Head spares) {
+    late.stripe(0).advance();
+    if (late.stripe(0).outlineIfWhole(0, NAME) != null) {
+      toldFromMemory++;
+      Blocks blocks = late.stripe(0).blocks();
+      Blocks sealed = prompt.stripe(0).blocks();
+      Chain chain = requireNonNull(spares.chain());
+      var digest = new EntryDigest(NAME, spares.version().ballot(), spares.version());
+      assertThat(blocks.isBehind(0, digest)).isEqualTo(sealed.isBehind(0, digest));
+      assertThat(blocks.wholeThrough(0, NAME, chain))
+          .isEqualTo(sealed.wholeThrough(0, NAME, chain));
+    }
+  }
+
   private void useRowsOf(OpenStore store) {
     Entries entries = store.stripe(0);
     entries.advance();
     switch (random.nextInt(4)) {
       case 0 -> entries.get(0, NAME);
-      case 1 -> entries.blocks().list(0, Bytes.EMPTY, 1);
+      case 1 -> entries.blocks().list(0, Bytes.EMPTY);
       case 2 -> entries.indexReminders();
       default -> store.sealAll();
     }
