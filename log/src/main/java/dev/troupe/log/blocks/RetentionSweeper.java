@@ -2,6 +2,7 @@ package dev.troupe.log.blocks;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.log.store.Amender.Amended;
+import dev.troupe.log.store.Blocks.Gapped;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.store.JobPriority;
 import dev.troupe.log.store.StorePipeline;
@@ -24,7 +25,12 @@ public final class RetentionSweeper {
 
   private static final int LOOKS_IN_THE_JOURNAL = 60;
 
-  private record Result(boolean hasMore, long usedBytes, long freeBytes, List<Amended> amended) {}
+  private record Result(
+      boolean hasMore,
+      long usedBytes,
+      long freeBytes,
+      List<Amended> amended,
+      List<Gapped> gapped) {}
 
   private final Host<?> host;
   private final StorePipeline store;
@@ -32,6 +38,7 @@ public final class RetentionSweeper {
   private final LongUnaryOperator freeBeside;
   private final FullDisks disks;
   private final Consumer<List<Amended>> onAmended;
+  private final Repairs repairs;
 
   /** How far the journal had come at each of the last looks. */
   private final Deque<Long> changes = new ArrayDeque<>();
@@ -48,7 +55,9 @@ public final class RetentionSweeper {
       Supplier<Cutoff> cutoff,
       LongUnaryOperator freeBeside,
       FullDisks disks,
-      Consumer<List<Amended>> onAmended) {
+      Consumer<List<Amended>> onAmended,
+      Repairs repairs) {
+    this.repairs = repairs;
     this.host = host;
     this.store = store;
     this.cutoff = cutoff;
@@ -96,11 +105,19 @@ public final class RetentionSweeper {
     long used = entries.usedBytes();
     long free = freeBeside.applyAsLong(used);
     boolean hasMore = entries.tidySome(now.millis(), free <= 0) || mayExpireMore;
-    return new Result(hasMore, used, free, entries.blocks().amender().takeAmended());
+    return new Result(
+        hasMore,
+        used,
+        free,
+        entries.blocks().amender().takeAmended(),
+        entries.blocks().takeGapped());
   }
 
   private void onExpired(List<Result> results) {
-    results.forEach(result -> onAmended.accept(result.amended()));
+    for (Result result : results) {
+      onAmended.accept(result.amended());
+      result.gapped().forEach(it -> repairs.lookAt(it.shard(), it.name()));
+    }
     disks.onOwnSpace(results.getLast().usedBytes(), results.getLast().freeBytes());
     if (results.stream().noneMatch(Result::hasMore)) {
       lookLater();

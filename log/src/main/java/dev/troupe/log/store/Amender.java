@@ -99,6 +99,9 @@ public final class Amender {
     }
     List<Block> next =
         blocks.consecutive(slot, after, upkeep.amended(), Blocks.RUN_BYTES, Detail.WHOLE);
+    if (!mayApply(slot, upkeep)) {
+      return; // That read has found damage.
+    }
     for (Block block : next) {
       var found = Amendment.allIn(block).higherEntry(after);
       if (found != null && found.getKey() <= upkeep.amended()) {

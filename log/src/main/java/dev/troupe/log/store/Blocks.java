@@ -68,6 +68,9 @@ public final class Blocks {
    */
   public record Listing(List<Listed> names, Optional<Bytes> through) {}
 
+  /** A log of which a damaged run has been discarded. */
+  public record Gapped(int shard, Bytes name) {}
+
   private final Entries entries;
   private final Draft draft;
   private final Amender amender;
@@ -86,6 +89,11 @@ public final class Blocks {
 
   public Amender amender() {
     return amender;
+  }
+
+  /** Those since the last call. */
+  public List<Gapped> takeGapped() {
+    return runs.takeGapped();
   }
 
   /** Gives a slot its next entry. */
@@ -408,16 +416,16 @@ public final class Blocks {
         runs,
         after,
         (key, row) ->
-            runs.blocksOf(row, false).getFirst().after() < through && rows.put(key, row) == null);
+            runs.outlinesOf(row).getFirst().after() < through && rows.put(key, row) == null);
     rows.keySet().forEach(slot::onRunChanging);
-    rows.forEach((key, row) -> runs.rewrite(key, row, within));
+    rows.forEach((key, row) -> runs.rewrite(slot, key, row, within));
     slot.run = RunRows.plain(slot.takeRun().stream().map(within).toList());
     remains.onRecordsLeft(Discarding.ERASED);
   }
 
   /**
-   * The first filed block with records in the range, and those that follow it without a gap. See
-   * {@link RunRows#blocksOf}.
+   * The first filed block with records in the range, and those that follow it without a gap. A
+   * damaged run on its way becomes a gap.
    */
   List<Block> consecutive(LogSlot slot, long after, long through, int enoughBytes, Detail detail) {
     List<Block> found = new ArrayList<>();
@@ -444,19 +452,29 @@ public final class Blocks {
             return goesOn;
           }
         };
+    Map<byte[], byte[]> damaged = new TreeMap<>(Arrays::compareUnsigned);
     if (!slot.hasRunFrom(after)) {
       slot.scanRuns(
           draft,
           runs,
           after,
-          (_, row) ->
-              reader.take(
-                  detail == Detail.KEYS
-                      ? runs.keysOf(row, after, through)
-                      : runs.blocksOf(row, detail == Detail.WHOLE)));
+          (key, row) -> {
+            List<Block> run =
+                switch (detail) {
+                  case KEYS -> runs.keysOf(row, after, through);
+                  case OUTLINES -> runs.outlinesOf(row);
+                  case WHOLE -> runs.blocksOf(row);
+                };
+            return run.isEmpty() ? damaged.put(key, row) == null : reader.take(run);
+          });
     }
+
     if (reader.goesOn) {
       reader.take(RunRows.plainBlocksIn(slot.run.duplicate().flip()));
+    }
+    if (!damaged.isEmpty()) {
+      damaged.forEach((key, row) -> runs.discard(slot, key, row));
+      entries.write(slot);
     }
     return found;
   }

@@ -243,7 +243,8 @@ final class LogSlot {
       }
       recent().onAdded(runLast, runs.add(key, run));
       storedTop = Math.max(storedTop, runLast);
-      run = ByteBuffer.wrap(NOTHING);
+      boolean liesInItsRow = run.arrayOffset() > 0;
+      run = liesInItsRow ? ByteBuffer.wrap(NOTHING) : run.clear();
     }
   }
 

@@ -30,6 +30,9 @@ final class Payloads {
 
   private static final int MOST_BYTES_KEPT = 2 << 20;
 
+  /** A disk that has spoilt more is not trusted with the runs that nobody has read yet. */
+  static final int MOST_CHANGED_EXTENTS = 256;
+
   private final Volumes files;
   private final Draft draft;
   private final int stripe;
@@ -41,6 +44,7 @@ final class Payloads {
   private @Nullable Volume open;
 
   private AtomicInteger syncedSize = new AtomicInteger();
+  private int changedExtents;
 
   /** What follows the end of that one. */
   private ByteBuffer unwritten = ByteBuffer.allocate(0);
@@ -88,18 +92,27 @@ final class Payloads {
         open.number, open.size + from, length, checksum(unwritten.array(), from, length));
   }
 
-  ByteBuffer read(Extent extent) {
+  /** Null if its bytes have changed on the disk. */
+  @Nullable ByteBuffer read(Extent extent) {
+    byte[] bytes = readUnchecked(extent);
+    if (checksum(bytes, 0, bytes.length) == extent.checksum()) {
+      return ByteBuffer.wrap(bytes);
+    }
+    if (++changedExtents > MOST_CHANGED_EXTENTS) {
+      throw damaged(
+          extent.volume(), "its bytes at " + extent.offset() + " and others have changed");
+    }
+    return null;
+  }
+
+  byte[] readUnchecked(Extent extent) {
     draft.onTouched(extent.length());
     if (open != null && extent.volume() == open.number && extent.offset() > open.size) {
       var copy = new byte[extent.length()];
       unwritten.get(extent.offset() - open.size, copy);
-      return ByteBuffer.wrap(copy);
+      return copy;
     }
-    byte[] bytes = files.read(extent.volume(), extent.range());
-    if (checksum(bytes, 0, bytes.length) != extent.checksum()) {
-      throw damaged(extent.volume(), "its bytes at " + extent.offset() + " have changed");
-    }
-    return ByteBuffer.wrap(bytes);
+    return files.read(extent.volume(), extent.range());
   }
 
   static StorageException damaged(int volume, String why) {

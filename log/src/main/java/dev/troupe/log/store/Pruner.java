@@ -76,9 +76,9 @@ final class Pruner {
     slot.scanRuns(draft, runs, slot.floor, (key, row) -> first.put(key, row) != null);
     first.forEach(
         (key, row) -> {
-          if (runs.blocksOf(row, false).getFirst().last() <= slot.floor) {
+          if (runs.outlinesOf(row).getFirst().last() <= slot.floor) {
             slot.onRunChanging(key);
-            runs.trim(key, row, slot.floor);
+            runs.trim(slot, key, row);
           }
         });
   }
@@ -137,7 +137,7 @@ final class Pruner {
         slot.floor,
         (key, row) -> {
           boolean isTired = draft.bytesTouched() >= enough && !rows.isEmpty();
-          return raiseFloor(slot, runs.blocksOf(row, false), isTired ? _ -> false : isUnwanted)
+          return raiseFloor(slot, runs.outlinesOf(row), isTired ? _ -> false : isUnwanted)
               && rows.put(key, row) == null;
         });
     boolean isDone = draft.bytesTouched() < enough || rows.isEmpty();
@@ -190,8 +190,13 @@ final class Pruner {
     rows.keySet().forEach(slot::onRunChanging);
     rows.forEach(
         (key, row) -> {
-          if (offset > slot.floor && runs.blocksOf(row, false).getFirst().last() <= offset) {
-            runs.blocksOf(row, true).stream()
+          if (offset > slot.floor && runs.outlinesOf(row).getFirst().last() <= offset) {
+            List<Block> blocks = runs.blocksOf(row);
+            if (blocks.isEmpty()) {
+              runs.discard(slot, key, row);
+              return;
+            }
+            blocks.stream()
                 .filter(block -> block.last() > slot.floor && block.last() <= offset)
                 .forEach(slot::addToRun);
           }

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Copies of small rows, in pages that are cut into slots of a few sizes. A copy is known by its
- * slot. Not thread-safe.
+ * Copies of rows, in pages that are cut into slots of a few sizes. A large slot is a page by
+ * itself. A copy is known by its slot. Not thread-safe.
  */
 final class RowCopies {
   /** No slot. */
@@ -16,7 +16,8 @@ final class RowCopies {
 
   private static final int PAGE_BYTES = 16 << 10;
   private static final int GRAIN_BYTES = 32;
-  private static final int MOST_GRAINS = 64;
+  private static final int MOST_GRAINS = 512;
+  private static final int MOST_GRAINS_IN_A_SHARED_PAGE = 64;
   private static final int GRAINS_A_PAGE = PAGE_BYTES / GRAIN_BYTES;
 
   /** What all shards may yet take for pages. */
@@ -27,6 +28,7 @@ final class RowCopies {
   /** By grains, the first of the free slots. Each of those begins with the next. */
   private final int[] free = new int[MOST_GRAINS + 1];
 
+  private int nextSlot;
   private int grainsLeft;
 
   RowCopies(AtomicLong room) {
@@ -49,17 +51,35 @@ final class RowCopies {
       free[grains] = pageOf(slot).getInt(at(slot));
       return slot;
     }
+    if (grains > MOST_GRAINS_IN_A_SHARED_PAGE) {
+      return addPage(grains * GRAIN_BYTES, roomToLeave);
+    }
     if (grainsLeft < grains) {
-      if (room.get() - roomToLeave < PAGE_BYTES) {
+      slot = addPage(PAGE_BYTES, roomToLeave);
+      if (slot == NONE) {
         return NONE;
       }
-      room.addAndGet(-PAGE_BYTES);
-      pages.add(ByteBuffer.allocate(PAGE_BYTES));
+      nextSlot = slot;
       grainsLeft = GRAINS_A_PAGE;
     }
-    slot = pages.size() * GRAINS_A_PAGE - grainsLeft + 1;
+    slot = nextSlot;
+    nextSlot += grains;
     grainsLeft -= grains;
     return slot;
+  }
+
+  /** Returns its first slot. */
+  private int addPage(int bytes, long roomToLeave) {
+    if (room.get() - roomToLeave < bytes) {
+      return NONE;
+    }
+    room.addAndGet(-bytes);
+    pages.add(ByteBuffer.allocate(bytes));
+    return (pages.size() - 1) * GRAINS_A_PAGE + 1;
+  }
+
+  static boolean isLarge(byte[] row) {
+    return grainsOf(row.length) > MOST_GRAINS_IN_A_SHARED_PAGE;
   }
 
   byte[] get(int slot) {
@@ -77,7 +97,7 @@ final class RowCopies {
 
   /** Removes all, and gives its pages back. */
   void clear() {
-    room.addAndGet((long) pages.size() * PAGE_BYTES);
+    room.addAndGet(pages.stream().mapToLong(ByteBuffer::capacity).sum());
     pages.clear();
     Arrays.fill(free, NONE);
     grainsLeft = 0;

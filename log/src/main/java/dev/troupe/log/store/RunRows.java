@@ -1,5 +1,8 @@
 package dev.troupe.log.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.troupe.log.store.Blocks.Gapped;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Detail;
 import java.nio.ByteBuffer;
@@ -7,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The runs of one stripe. A run's row has a tag, the {@link Extent} of its payloads, its packed
@@ -16,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * tag.
  */
 final class RunRows {
+  private static final Logger LOG = LoggerFactory.getLogger(RunRows.class);
   private static final byte TAG = (byte) 0x80;
   private static final int MOST_HEADER_BYTES =
       1 + Extent.MOST_BYTES + PackedOutput.MOST_BYTES_A_NUMBER;
@@ -25,6 +31,7 @@ final class RunRows {
   private final Remains remains;
   private final PackedOutput outline = new PackedOutput();
   private final PackedOutput row = new PackedOutput();
+  private final List<Gapped> gapped = new ArrayList<>();
 
   RunRows(Draft draft, Payloads payloads, Remains remains) {
     this.draft = draft;
@@ -56,17 +63,47 @@ final class RunRows {
     return stored;
   }
 
-  /** Unless it reads {@code withPayloads}, those may be zeros. */
-  List<Block> blocksOf(byte[] stored, boolean withPayloads) {
+  /** Its blocks, whose payloads may be zeros. */
+  List<Block> outlinesOf(byte[] stored) {
     var in = new PackedInput(stored, 0);
     if (!(extentIn(in) instanceof Extent extent)) {
       return plainBlocksIn(ByteBuffer.wrap(stored));
     }
     var _ = in.getPacked();
-    if (!withPayloads) {
-      draft.onTouched(extent.length() / 16);
+    draft.onTouched(extent.length() / 16);
+    return RunOutline.join(in, null);
+  }
+
+  /** None if its payloads have changed on the disk. It must then be {@link #discard}ed. */
+  List<Block> blocksOf(byte[] stored) {
+    var in = new PackedInput(stored, 0);
+    if (!(extentIn(in) instanceof Extent extent)) {
+      return plainBlocksIn(ByteBuffer.wrap(stored));
     }
-    return RunOutline.join(in, withPayloads ? payloads.read(extent) : null);
+    var _ = in.getPacked();
+    return payloads.read(extent) instanceof ByteBuffer read ? RunOutline.join(in, read) : List.of();
+  }
+
+  /** Leaves a gap in place of a damaged run, for a repair to fill. The slot must be written. */
+  void discard(LogSlot slot, byte[] key, byte[] stored) {
+    List<Block> lost = outlinesOf(stored);
+    LOG.error(
+        "The messages {} to {} of {} have changed on this disk, so they are fetched again from another node",
+        lost.getFirst().after() + 1,
+        lost.getLast().last(),
+        UTF_8.decode(slot.name.asBuffer()));
+    slot.onRunChanging(key);
+    delete(key, stored, Discarding.DROPPED);
+    slot.whole = Math.min(slot.whole, Math.max(slot.floor, lost.getFirst().after()));
+    slot.hasFirst = false;
+    gapped.add(new Gapped(slot.shard, slot.name));
+  }
+
+  /** Those since the last call. */
+  List<Gapped> takeGapped() {
+    var taken = List.copyOf(gapped);
+    gapped.clear();
+    return taken;
   }
 
   /** Those of its blocks that a range may need. See {@link Detail#KEYS}. */
@@ -105,23 +142,29 @@ final class RunRows {
     }
   }
 
-  void rewrite(byte[] key, byte[] stored, UnaryOperator<Block> change) {
-    List<Block> old = blocksOf(stored, true);
+  void rewrite(LogSlot slot, byte[] key, byte[] stored, UnaryOperator<Block> change) {
+    List<Block> old = blocksOf(stored);
     List<Block> next = old.stream().map(change).toList();
-    if (!next.equals(old)) {
+    if (old.isEmpty()) {
+      discard(slot, key, stored);
+    } else if (!next.equals(old)) {
       delete(key, stored, Discarding.ERASED);
       add(key, plain(next));
     }
   }
 
   /**
-   * Its blocks up to an offset have expired, and its last has not. The old place is wiped, since
-   * nobody would look there if one of the others were erased.
+   * Its blocks up to the slot's floor have expired, and its last has not. The old place is wiped,
+   * since nobody would look there if one of the others were erased.
    */
-  void trim(byte[] key, byte[] stored, long through) {
-    List<Block> kept = blocksOf(stored, true).stream().filter(it -> it.last() > through).toList();
-    delete(key, stored, Discarding.DROPPED);
-    add(key, plain(kept));
+  void trim(LogSlot slot, byte[] key, byte[] stored) {
+    List<Block> kept = blocksOf(stored).stream().filter(it -> it.last() > slot.floor).toList();
+    if (kept.isEmpty()) {
+      discard(slot, key, stored);
+    } else {
+      delete(key, stored, Discarding.DROPPED);
+      add(key, plain(kept));
+    }
   }
 
   void deleteIfPresent(byte[] key) {
@@ -144,11 +187,14 @@ final class RunRows {
     var in = new PackedInput(stored, 0);
     if (extentIn(in) instanceof Extent old && old.volume() == volume && old.offset() == offset) {
       payloads.onMoving(volume);
-      ByteBuffer bytes = payloads.read(old);
+      byte[] bytes = payloads.readUnchecked(old);
       ByteBuffer out = payloads.begin(key, old.length());
       int from = out.position();
       out.put(bytes);
-      PackedOutput moved = header(payloads.end(key, from), in.getCount(), stored.length);
+      Extent at = payloads.end(key, from);
+      // With the old checksum, damage moves along and is found by a read.
+      var next = new Extent(at.volume(), at.offset(), at.length(), old.checksum());
+      PackedOutput moved = header(next, in.getCount(), stored.length);
       put(key, moved.putAll(stored, in.position(), in.remaining()));
       payloads.release(key, old, 0);
     }

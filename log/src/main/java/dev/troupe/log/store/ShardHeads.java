@@ -372,10 +372,11 @@ final class ShardHeads {
       return;
     }
     removeCopies(row);
-    table.set(
-        row,
-        Field.COPY,
-        stored == null ? RowCopies.NONE : copies.add(stored, recent == null ? reservedRoom : 0));
+    if (stored != null) {
+      long roomToLeave =
+          RowCopies.isLarge(stored) ? 2 * reservedRoom : recent == null ? reservedRoom : 0;
+      table.set(row, Field.COPY, copies.add(stored, roomToLeave));
+    }
     if (recent != null) {
       table.set(row, Field.RECENT, copies.add(recent, reservedRoom));
     }

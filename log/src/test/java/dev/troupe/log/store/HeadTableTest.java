@@ -175,7 +175,7 @@ class HeadTableTest {
   @Test
   void copiesKeepTheirBytesAndTheirBoundWhileTheyComeAndGo() {
     var random = new SplittableRandom(1);
-    var room = new AtomicLong(100_000);
+    var room = new AtomicLong(200_000);
     var copies = new RowCopies(room);
     var slots = new int[300];
     var rows = new byte[slots.length][];
@@ -187,7 +187,7 @@ class HeadTableTest {
         made++;
       }
       copies.remove(slots[id]);
-      rows[id] = new byte[random.nextInt(1_100)];
+      rows[id] = new byte[random.nextInt(step % 50 == 0 ? 20_000 : 1_100)];
       random.nextBytes(rows[id]);
       slots[id] = copies.add(rows[id], 0);
     }
@@ -195,7 +195,7 @@ class HeadTableTest {
     assertThat(made).isBetween(5_000, 18_000);
     assertThat(room.get()).isNotNegative();
     copies.clear();
-    assertThat(room).hasValue(100_000);
+    assertThat(room).hasValue(200_000);
   }
 
   private static SeatEntry promised(int id) {

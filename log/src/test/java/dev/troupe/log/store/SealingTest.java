@@ -187,7 +187,7 @@ class SealingTest {
         new byte[] {-1},
         (key, row) -> {
           if (key[0] == 'b') {
-            blocks.addAll(store.stripe(0).runs().blocksOf(row, true));
+            blocks.addAll(store.stripe(0).runs().blocksOf(row));
           } else if (key[0] == 'h') {
             var slot = new LogSlot(0, NAME, row);
             blocks.addAll(slot.takeRun());

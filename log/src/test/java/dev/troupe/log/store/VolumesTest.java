@@ -28,6 +28,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -94,25 +96,71 @@ class VolumesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"missing", "short", "changed"})
+  @ValueSource(strings = {"missing", "short"})
   void aVolumeThatLacksWhatARowPointsToIsDamage(String harm) throws IOException {
     post(LASTING, 100);
     Path volume = logs.resolve("volume-1");
     byte[] bytes = Files.readAllBytes(volume);
-    bytes[bytes.length / 2] ^= harm.equals("changed") ? (byte) 1 : 0;
-    Files.write(volume, Arrays.copyOf(bytes, bytes.length - (harm.equals("short") ? 1 : 0)));
+    Files.write(volume, Arrays.copyOf(bytes, bytes.length - 1));
     if (harm.equals("missing")) {
       Files.delete(volume);
     }
 
-    assertThatThrownBy(
-            () -> {
-              restart();
-              if (harm.equals("changed")) {
-                read(LASTING);
-              }
-            })
+    assertThatThrownBy(this::restart)
         .isInstanceOfSatisfying(StorageException.class, it -> assertThat(it.isDamaged()).isTrue());
+  }
+
+  /** D2030. */
+  @ParameterizedTest
+  @ValueSource(strings = {"read", "rewritten", "moved"})
+  void aRunWithAChangedBitBecomesAGapThatCanBeFilled(String use) throws IOException {
+    post(BRIEF, 5_000);
+    post(LASTING, 500);
+    flipABitOf(LASTING, 250);
+    restart();
+    if (use.equals("rewritten")) {
+      blank(LASTING, 251);
+    } else if (use.equals("moved")) {
+      expireTheBriefOne();
+      tidy(NOW);
+    }
+    List<Block> all = Histories.blocksThrough(LASTING, 500);
+
+    assertThat(read(LASTING)).isSubsetOf(all).doesNotContain(all.get(249)).hasSizeGreaterThan(380);
+    assertThat(entries().blocks().takeGapped()).containsExactly(new Blocks.Gapped(0, LASTING));
+    tidy(NOW);
+    assertThat(filesWith(LASTING, 251)).isEmpty();
+
+    restart();
+    Fetch gap = requireNonNull(entries().blocks().lackOf(0, LASTING).gap());
+    entries().blocks().onFetched(0, gap, all.subList((int) gap.after(), (int) gap.through()), 0);
+    assertThat(entries().blocks().lackOf(0, LASTING).wholeThrough()).isEqualTo(Long.MAX_VALUE);
+    assertThat(read(LASTING)).isEqualTo(all);
+  }
+
+  @Test
+  void aStoreWithManyChangedRunsIsDamaged() throws IOException {
+    List<Bytes> names =
+        IntStream.rangeClosed(0, Payloads.MOST_CHANGED_EXTENTS)
+            .mapToObj(it -> Histories.name("room" + it))
+            .toList();
+    for (Bytes name : names) {
+      LongStream.rangeClosed(1, 6).forEach(it -> store.heads().put(0, Histories.entry(name, it)));
+    }
+    post(LASTING, 1);
+    Path volume = logs.resolve("volume-1");
+    Files.write(volume, new byte[(int) Files.size(volume)]);
+
+    assertThatThrownBy(() -> names.forEach(this::read))
+        .isInstanceOfSatisfying(StorageException.class, it -> assertThat(it.isDamaged()).isTrue());
+  }
+
+  private void flipABitOf(Bytes name, long offset) throws IOException {
+    Path volume = logs.resolve(filesWith(name, offset).getFirst());
+    byte[] bytes = Files.readAllBytes(volume);
+    bytes[new String(bytes, ISO_8859_1).indexOf(new String(payload(name, offset), ISO_8859_1))] ^=
+        1;
+    Files.write(volume, bytes);
   }
 
   @Test
@@ -240,8 +288,7 @@ class VolumesTest {
     table.scan(
         new byte[] {LogLayout.RUNS},
         new byte[] {LogLayout.RUNS + 1},
-        (key, row) ->
-            rows.put(key, RunRows.plain(entries().runs().blocksOf(row, true)).array()) == null);
+        (key, row) -> rows.put(key, RunRows.plain(entries().runs().blocksOf(row)).array()) == null);
     rows.put(LogLayout.volumeKey(1), null);
     table.commit(rows);
     restart();
