@@ -104,7 +104,10 @@ public final class RetentionSweeper {
     boolean mayExpireMore = entries.expiries().expireSome(now);
     long used = entries.usedBytes();
     long free = freeBeside.applyAsLong(used);
-    boolean hasMore = entries.tidySome(now.millis(), free <= 0) || mayExpireMore;
+    boolean hasMore =
+        entries.tidySome(now.millis(), free <= 0)
+            || mayExpireMore
+            || (free <= 0 && entries.expiries().isStale());
     return new Result(
         hasMore,
         used,

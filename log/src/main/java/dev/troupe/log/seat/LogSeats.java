@@ -176,8 +176,13 @@ public final class LogSeats {
     return isAwaited(shard) || (sitsIn(shard) && owed.get(shard));
   }
 
+  /** Whether it has merged under the shard's present roster, with the store that it has now. */
+  boolean hasMerged(int shard) {
+    return counts(shard) && merged[shard] == rosters.of(shard).number();
+  }
+
   /** Whether its vote, or the group's next step, waits for a merge. */
-  private boolean isAwaited(int shard) {
+  boolean isAwaited(int shard) {
     return sitsIn(shard) && (!votes(shard) || merged[shard] < lastStep(shard));
   }
 

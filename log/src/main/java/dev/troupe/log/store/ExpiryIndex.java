@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +22,18 @@ public final class ExpiryIndex {
   /** It passes over the keys of other stripes, but over no more than this at once. */
   private static final int KEYS_AT_ONCE = 1024;
 
+  /**
+   * Rules change several times as a node starts, when its cores are needed most. So for so many
+   * calls, about a minute, it does not ask for more only to work the index out anew.
+   */
+  private static final int UNHURRIED_CALLS = 60;
+
   private static final byte[] FIRST = LogLayout.expiryKey(0, 0, Bytes.EMPTY);
 
   private final Entries entries;
   private final Draft draft;
   private Cutoff latest = Cutoff.NOTHING;
+  private int callsOfTheseRules;
 
   /** The rows from this key on may be of earlier rules. */
   private byte @Nullable [] staleFrom;
@@ -56,17 +63,30 @@ public final class ExpiryIndex {
   public boolean expireSome(Cutoff cutoff) {
     if (!cutoff.rules().equals(latest.rules())) {
       staleFrom = FIRST;
+      callsOfTheseRules = 0;
     }
+    callsOfTheseRules = Math.min(callsOfTheseRules + 1, UNHURRIED_CALLS);
     latest = cutoff;
     if (staleFrom != null) {
-      staleFrom = visitSome(staleFrom, LogSlot.NEVER, _ -> {});
+      staleFrom = visitSome(staleFrom, LogSlot.NEVER, slot -> slot.isCountedAndDueBy(latest));
     }
-    Consumer<LogSlot> expire = slot -> entries.blocks().expire(slot, cutoff);
-    return visitSome(FIRST, Math.max(1, cutoff.millis()), expire) != null || staleFrom != null;
+    Predicate<LogSlot> expire =
+        slot -> {
+          entries.blocks().expire(slot, cutoff);
+          return slot.isCountedAndIndexedBy(latest);
+        };
+    return visitSome(FIRST, Math.max(1, cutoff.millis()), expire) != null
+        || (staleFrom != null && callsOfTheseRules == UNHURRIED_CALLS);
   }
 
-  /** Brings the row of each log that it visits up to date. Returns where to go on, if anywhere. */
-  private byte @Nullable [] visitSome(byte[] from, long belowMillis, Consumer<LogSlot> visitor) {
+  /** Whether some logs may expire sooner than it says. */
+  public boolean isStale() {
+    return staleFrom != null;
+  }
+
+  /** Writes the row of each log that the visitor finds out of date. Returns where to go on. */
+  private byte @Nullable [] visitSome(
+      byte[] from, long belowMillis, Predicate<LogSlot> isUpToDate) {
     List<byte[]> keys = new ArrayList<>();
     var own = new int[1];
     draft.scan(
@@ -84,8 +104,7 @@ public final class ExpiryIndex {
       }
       ByteBuffer in = ByteBuffer.wrap(key).position(LogLayout.EXPIRY_PREFIX_BYTES);
       LogSlot slot = entries.slot(in.getShort(), LogLayout.bytes(in));
-      visitor.accept(slot);
-      if (!slot.isCountedAndIndexedBy(latest)) {
+      if (!isUpToDate.test(slot)) {
         entries.write(slot);
       }
       if (++visited == AT_ONCE || draft.bytesTouched() >= enough) {

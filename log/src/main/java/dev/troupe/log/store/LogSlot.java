@@ -283,6 +283,11 @@ final class LogSlot {
     return counted == bytesInHead() && expiry == expiry(by);
   }
 
+  /** The same, but the index may have it too early. It is then put right at that time. */
+  boolean isCountedAndDueBy(Cutoff by) {
+    return counted == bytesInHead() && expiry <= expiry(by);
+  }
+
   private int bytesInHead() {
     return run.position()
         + (entry.head().chain() instanceof Chain chain ? chain.newest().records().length() : 0);

@@ -14,6 +14,7 @@ import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.log.time.LogTiming;
+import dev.troupe.log.store.PackedDigests;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogOperation;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -222,6 +223,30 @@ class SteadyStoriesTest extends RecordsStories {
 
     assertThat(LogDisk.of(cluster.machine(2)).entries()).hasSize(logs.size());
     assertThat(comparisons).as("of three seats with two sources each").isLessThan(100);
+  }
+
+  @Test
+  void afterARestartOfAllOneSeatComparesWithAllAndTheOthersWithThatOne() {
+    cluster = new SimulatedCluster(simulation, 1, ofMinutes(10), this::declare);
+    start(5);
+    List<HeldLog> logs = openMany(5_000);
+    simulation.machines().forEach(Machine::crash);
+    var compared = new int[1];
+    link.watch(
+        message -> {
+          if (message instanceof LogMessage.Compare page) {
+            compared[0] += PackedDigests.unpack(page.known()).size();
+          }
+        });
+
+    simulation.machines().forEach(Machine::start);
+    cluster.awaitReady();
+    simulation.runUntil(
+        ofSeconds(10), () -> simulation.machines().stream().allMatch(SteadyStoriesTest::isCalm));
+
+    assertThat(simulation.machines())
+        .allMatch(it -> LogDisk.of(it).entries().size() == logs.size());
+    assertThat(compared[0]).isBetween(4 * logs.size(), 8 * logs.size());
   }
 
   /** D1430. On busy nodes each message waits, and a zone may die at any moment. */
