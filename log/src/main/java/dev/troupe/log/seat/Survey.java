@@ -1,7 +1,6 @@
 package dev.troupe.log.seat;
 
 import dev.troupe.cluster.view.Roster;
-import dev.troupe.log.wire.EntryDigest;
 import dev.troupe.log.wire.LogMessage.Progress;
 import dev.troupe.log.wire.LogMessage.Standing;
 import dev.troupe.process.Bytes;
@@ -33,17 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Survey {
   /** So long it waits for the first seat: while that has yet to choose its sources, and in all. */
-  private static final long FOR_THE_FIRST_TO_CHOOSE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long FOR_THE_FIRST_TO_CHOOSE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final long FOR_THE_FIRST_TO_END_NANOS = Duration.ofSeconds(20).toNanos();
-
-  /** That of the shard on this disk. Waiting costs a small one more than it saves. */
-  private enum Size {
-    UNKNOWN,
-    BEING_READ,
-    ONE_PAGE,
-    LARGER
-  }
 
   private final Merges merges;
   private final Merge merge;
@@ -59,7 +50,6 @@ final class Survey {
   /** Since when it could have begun, but for that seat. */
   private @Nullable Long waitsSince;
 
-  private Size size = Size.UNKNOWN;
   private boolean hasFoundLoss;
   private boolean hasFoundThirdCopies;
 
@@ -72,12 +62,10 @@ final class Survey {
 
   /** Asks the seats that have not said that they vote. An empty range tries their disks too. */
   void ask() {
-    if (size == Size.UNKNOWN && mayWait()) {
-      size = Size.BEING_READ;
-      merges.onRows(
-          merge, entries -> MergePage.ofDigests(entries, shard, Bytes.EMPTY, 1), this::onFirstPage);
+    if (waitsSince != null && !merge.hasChosen()) {
+      chooseIfEnough();
     }
-    reconsider();
+
     boolean asksOwnStore = roster.awaitsThirdCopies();
     if (!asksOwnStore) {
       onStanding(merges.self, merges.standing(shard));
@@ -147,17 +135,6 @@ final class Survey {
     }
   }
 
-  private void onFirstPage(MergePage<EntryDigest> page) {
-    size = page.through().isPresent() ? Size.LARGER : Size.ONE_PAGE;
-    reconsider();
-  }
-
-  private void reconsider() {
-    if (waitsSince != null && !merge.hasChosen()) {
-      chooseIfEnough();
-    }
-  }
-
   private void chooseIfEnough() {
     if (voters.size() >= roster.mergeQuorum()) {
       chooseAfterTheFirst(voters);
@@ -200,7 +177,7 @@ final class Survey {
           case COPYING -> waited < FOR_THE_FIRST_TO_END_NANOS;
           case NONE, MERGED -> false;
         };
-    if (isFirstAhead && mayWait() && size != Size.ONE_PAGE) {
+    if (isFirstAhead && mayWait()) {
       waitsSince = merges.nanoTime() - waited;
     } else {
       merge.choose(enough);

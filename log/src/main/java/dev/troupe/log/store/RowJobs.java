@@ -319,11 +319,13 @@ public final class RowJobs {
           : new Outcome.Held(entries.changedShards(), null);
     }
 
+    /** A clock that does not move shows no sync to be quick. */
     private Runnable timed(Runnable sync) {
       return () -> {
         long began = host.nanoTime();
         sync.run();
-        lastSyncNanos = host.nanoTime() - began;
+        long took = host.nanoTime() - began;
+        lastSyncNanos = took > 0 ? took : Long.MAX_VALUE;
       };
     }
 

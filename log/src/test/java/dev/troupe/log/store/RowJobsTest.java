@@ -8,6 +8,7 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
+import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.LogQuestion.Fetch;
 import dev.troupe.process.Bytes;
@@ -123,28 +124,52 @@ class RowJobsTest {
     assertThat(results).containsExactly("failed");
   }
 
+  @Test
+  void aStripeSyncsByItselfWhileThatIsQuickerThanTheWayToAnotherThread() {
+    host.nanosALook = 1_000;
+    fileFetchedBlocks().run();
+    host.runAll();
+
+    fetchUpTo(17);
+    host.runSteps();
+    host.now += Duration.ofMillis(1).toNanos();
+    host.work.remove().run();
+
+    disk.sync();
+    disk.dropUnsynced();
+    assertThat(Histories.read(new OpenStore(disk, 1, 1 << 20, 0).stripe(0), 0, NAME)).hasSize(17);
+  }
+
   /** Returns the sync of their payloads. */
   private Runnable fileFetchedBlocks() {
-    commit(9);
+    fetchUpTo(9);
+    host.runSteps();
+    host.work.remove().run();
+    host.runSteps();
+    return host.work.remove();
+  }
+
+  /** It commits that number over a gap of seven blocks, and submits the job that fills the gap. */
+  private void fetchUpTo(int number) {
+    commit(number);
     host.runAll();
     results.clear();
-    Chain chain = requireNonNull(entry(NAME, 9).head().chain());
-    var gap = new Fetch(NAME, chain.epoch(), chain.newest().start(), 1, 8, 1 << 20, false);
+    Chain chain = requireNonNull(entry(NAME, number).head().chain());
+    var gap =
+        new Fetch(
+            NAME, chain.epoch(), chain.newest().start(), number - 8, number - 1, 1 << 20, false);
+    List<Block> blocks = Histories.blocksThrough(NAME, number - 1).subList(number - 8, number - 1);
     store
         .rows()
         .submit(
             0,
             JobPriority.MERGE,
             entries -> {
-              entries.blocks().onFetched(0, gap, Histories.blocksThrough(NAME, 8).subList(1, 8), 0);
+              entries.blocks().onFetched(0, gap, blocks, 0);
               return "filed";
             },
             results::add,
             this::onFailed);
-    host.runSteps();
-    host.work.remove().run();
-    host.runSteps();
-    return host.work.remove();
   }
 
   @Test
@@ -193,7 +218,8 @@ class RowJobsTest {
   private static final class Threads implements Host<Object> {
     final Deque<Runnable> work = new ArrayDeque<>();
     private final Deque<Runnable> steps = new ArrayDeque<>();
-    private long now;
+    long now;
+    long nanosALook;
 
     void runSteps() {
       while (steps.poll() instanceof Runnable step) {
@@ -238,6 +264,7 @@ class RowJobsTest {
 
     @Override
     public long nanoTime() {
+      now += nanosALook;
       return now;
     }
 
