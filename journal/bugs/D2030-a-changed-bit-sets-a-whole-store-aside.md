@@ -1,6 +1,6 @@
 # D2030. A changed bit sets a whole store aside
 
-**Found by** flipping one bit in a volume on each of three nodes, in different rooms. It was never released.
+**Found by** `ops-3/three-bad-bits`, which flips one bit in each volume of three nodes. It was never released.
 
 **Cause.** A run whose payloads had a wrong checksum counted as damage of the store. So each node set all of its logs aside, and a shard with those three homes lost everything, although each post was still whole on two disks.
 
