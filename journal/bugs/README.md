@@ -748,5 +748,4 @@ Those marked *open* are wholly or partly among the [known issues](../../docs/kno
 - [D2000](D2000-commits-wait-again-and-again-for-a-silent-zone.md). Commits wait again and again for a silent zone
 - [D2030](D2030-a-changed-bit-sets-a-whole-store-aside.md). A changed bit sets a whole store aside
 - [N1970](N1970-a-watcher-gets-no-connection-on-saturated-cores.md). A watcher gets `NO_CONNECTION` on saturated cores
-- [N1970](N1970-a-watcher-gets-no-connection-on-saturated-cores.md). A watcher gets `NO_CONNECTION` on saturated cores (*open*)
 - [D2180](D2180-the-log-words-a-restore-as-a-loss.md). A node's log words a restore as a loss

@@ -24,6 +24,8 @@ class ArchivesCheck {
     assertThat(release.home.resolve("lib/tools")).doesNotExist();
     assertThat(release.home.resolve("cache")).isDirectoryContaining("glob:**.aot");
     assertThat(help(release)).contains("  serve ").doesNotContain("  demo ", "  bench ");
+    assertThat(Release.outputOf(release.command(List.of("troupe", "--version"))))
+        .isEqualToIgnoringNewLines("Troupe " + Release.VERSION);
 
     Path tools = Release.BUILT.resolve("troupe-tools-" + Release.VERSION + ".tar.gz");
     Release.run("tar", "-xzf", tools, "-C", folder);
