@@ -18,7 +18,7 @@ Each ran once. Those up to `ab5c6543` shared 16 cores with each other and with t
 | `1a255caa` | The same, seed 1947, with edits of leases sent once | 1,681 removals and 12 faults, with pauses of 2 to 3.5 s | Passed |
 | `5aeb472c` | The outside checker, seed 1944, changed to leave 21 s of calm before each storm | 15 pauses and cuts of 1.5 to 3.6 s, for the brief leases. It does not show which leases were brief | Passed. The slowest signal took 2.98 s |
 | `1a255caa` | The outside checker, seed 1948, only kills and old, empty or damaged disks | 7 faults | **Failed:** three wrong reasons, as below |
-| `1a255caa` | `ops-3/three-bad-bits` | One flipped bit in each volume of three nodes of five | Passed by its own rule. Three whole stores were set aside, posts were lost, and `status` said so |
+| `1a255caa` | `disks/three-bad-bits` | One flipped bit in each volume of three nodes of five | Passed by its own rule. Three whole stores were set aside, posts were lost, and `status` said so |
 | `1a255caa` | The chat's outside checker, seed 1951 | 224,097 deliveries and 6 faults | Passed |
 | `ab5c6543` | `bin/verify faults --seed 1954`, on six cores that other fault runs used too | The nodes were starved for 95% of their time, and the cluster never became well enough for a first fault | **Failed:** late signals and outcomes, kept processes out of reach, and no recovery. No rule of order, names or stored data failed |
 | `ab5c6543` | The outside checker, seeds 1952 and 1953 | Stopped half-way, since they disturbed the suite | Not judged |

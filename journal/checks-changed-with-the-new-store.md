@@ -9,7 +9,7 @@ A separate model, which wrote none of the changes, read the differences between 
 | (c) The planted bugs | `refuses-every-write` no longer applies, so nothing shows that `Progress` can fail. Twenty others were refitted. The three `stays-*` and three `cursor-*` among them were not run afterwards. The runs of `log-old-roster-accepted` and `log-third-copy-never-made` on the new store were stopped before a verdict | Refit the one, and run `bin/plant` for all |
 | (c) `CacheTest`, now `HeadTableTest` and `StoreCrashTest` | It compared whole scans with a model through 30,000 puts, merges, deletions and restarts. `StoreCrashTest` ignores what its scans find, and does not merge. `StoreThreadsTest` checks one name of a scan, and deletes none. Yet scans now combine rows with unsealed changes | Compare each scan of `StoreCrashTest` with `committed`, and add merges |
 | (c) `FastPathTest`, now `SealingTest` | The fast path is gone, but its histories also had rival promises, floors and late commits, and went through `Acceptor`. `SealingTest` has none of those. They are left to three short stories of `AcceptorTest`, which has no floor, and to the simulator | Send its commits through `Acceptor`, with those three |
-| (c) `boom` and `slow` in `verify/cases/clients-3/soak.mjs` | `mayPost` now runs outside the room, so they neither crash a room nor hold it up. The soak has no room that restarts under its clients | Block in `checkPost` for `slow`. For `boom`, throw in `onPublished` with `--keep-posts 0`. A durable room needs another way to crash |
+| (c) `boom` and `slow` in `verify/cases/clients/soak.mjs` | `mayPost` now runs outside the room, so they neither crash a room nor hold it up. The soak has no room that restarts under its clients | Block in `checkPost` for `slow`. For `boom`, throw in `onPublished` with `--keep-posts 0`. A durable room needs another way to crash |
 | (d) The benchmark's `Moves`, `Crowd`, `Courier` and `Arrival` | A dying node saves its clients earlier, on eight threads. Between machines they travel outside the measured streams, every 25 ms instead of 2. The first sign in while the rest are still taken in. That is closer to real clients, but **part of a recovery's gain may be the benchmark's.** A client that was not saved in time still returns as new | Measure `9946d3e8` with this benchmark. Fail a run in which a killed node had not saved all |
 | (c) `ClerkTest#theListsOfManyRoomsAreWrittenAFewAtATime` | The window that it guards rose from 32 to 1,024. One adoption of 2,000 rooms replaced 100 users' joins, so the bound is no longer tested across users | Add 2,000 users who join a room each |
 | (d) `DiskFaults.onBoot`, `SimulatedMembershipsTest`, the fault run's clients | A third of all starts have 64 MB of memory. Nodes drop users at random. Clients also mark and list. Each adds cases, but an old seed no longer repeats its run | Nothing |

@@ -28,7 +28,7 @@ On thirty machines a post takes about 3,100 bytes of the network, and the time a
 
 The highest head of a majority gives the order. A summary shows that head's newest block only if the seats agree on it, or the owner's head has reached it. A count is a difference of *stored* offsets, which have no leaps, from the first record that is still kept.
 
-`verify/cases/conversations/run . new-device` has five nodes on eight cores. Each cell is three new devices, from the connect to the list, while their sign-in opens all rooms. Every count was right in every run.
+`verify/cases/run . conversations/new-device` has five nodes on eight cores. Each cell is three new devices, from the connect to the list, while their sign-in opens all rooms. Every count was right in every run.
 
 | Run | Calm | One node killed | Restored | The server API, on sleeping rooms |
 | --- | --- | --- | --- | --- |
@@ -53,7 +53,7 @@ The second run found 200 topics awake after a restart. Those were the signals of
 
 Other devices are found by the user's presence, and members hear through the room's signals. So a mark needs no name or subscription of its own, and its notice can be lost. A notice has `through` and no `position`: the JavaScript client takes any notice's position for its own, and so may others.
 
-`verify/cases/conversations/run . marking` has 4,000 WebSocket clients on three nodes and eight cores, and rooms of eight. Every client marks every post. Each figure is the mean of two phases with marks, less that of two without.
+`verify/cases/run . conversations/marking` has 4,000 WebSocket clients on three nodes and eight cores, and rooms of eight. Every client marks every post. Each figure is the mean of two phases with marks, less that of two without.
 
 | Writes begin | Marks a second | CPU for a mark | `done`, p50 and p99 | Deliveries' p99, without and with marks |
 | --- | --- | --- | --- | --- |

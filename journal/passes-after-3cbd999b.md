@@ -54,7 +54,7 @@ The passes at `1d249065` tried D1053, S1054, S1022, R1055, N1052, N1056, S1034, 
 - Two runs of the chat with faults had 26 signalled gaps and lacked two `left`. Runs without faults had about 25 needless gaps, probably W880.
 - The chat's checker failed its rule `close` with seed 4411: a node rested after flapping cuts on saturated cores.
 - On shared cores, `JoinInACutTest` once could not start a room, and `PostInAPauseTest` once lost its connection.
-- Under faults, 338 connections got nine needless gaps with `invalid_position`. W1011 gives such gaps. After its fix, one run of `chat-fixes-2/stays` with pauses, cuts and a kill had no gap in 411 connections, and lacked no last `left`.
+- Under faults, 338 connections got nine needless gaps with `invalid_position`. W1011 gives such gaps. After its fix, one run of `members/stays` with pauses, cuts and a kill had no gap in 411 connections, and lacked no last `left`.
 - Of four nodes with a leak, three exited after 13 to 23 s, and one still ran after 25 s (D961).
 - `remindEvery` may fire twice after a backward step of the clock and a move.
 - On starved cores, one run delivered a third less than `3cbd999b`, and had 3,534 late signals against none.

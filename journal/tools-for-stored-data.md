@@ -6,7 +6,7 @@
 
 The seats already answered pages of names, for the export's scanner. The command asks a majority for one page at a time, and holds no more than that. A name that only some of them have is read, since a seat may have missed a clear.
 
-`verify/cases/operate/run million` lists a million records with a heap of 24 MB, beside 1,000 posts a second, on eight cores of a busy machine. Four calm phases alternate with four listings.
+`verify/cases/run . operations/million` lists a million records with a heap of 24 MB, beside 1,000 posts a second, on eight cores of a busy machine. Four calm phases alternate with four listings.
 
 | | One list | Posts' p99 in calm, ms | While listing, ms |
 | --- | --- | --- | --- |
@@ -35,4 +35,4 @@ An entity that saves all the time can outbid the write. The command then says th
 
 Its price is order: an old copy of a post can reach the archive after the owner has exported the post's deletion. So a topic is done only once the notices since its start have been exported again too.
 
-`verify/cases/operate/run archive` fills an emptied archive of 300 rooms while posts are made and deleted and a node is killed. It exported 10,606 posts again in 21 s and pushed none again, and the archive's 13,428 posts then equalled the history.
+`verify/cases/run . operations/archive` fills an emptied archive of 300 rooms while posts are made and deleted and a node is killed. It exported 10,606 posts again in 21 s and pushed none again, and the archive's 13,428 posts then equalled the history.

@@ -8,6 +8,6 @@
 
 **Fix.** The codec copies the collections of a Kotlin value that it has given a default argument. Saved state, reminders and durable history are read by the same code. A Java record's defaults are the codec's own, and immutable.
 
-**Test.** `ChangedClassesTest#aValueWithADefaultArgumentsCollectionsIsAMessage`. On real nodes they are the cases `clients-3/types-default-list-drops-messages` and `types-kotlin-ways`.
+**Test.** `ChangedClassesTest#aValueWithADefaultArgumentsCollectionsIsAMessage`. On real nodes they are the cases `versions/types-default-list-drops-messages` and `types-kotlin-ways`.
 
 **Cost.** Such a value is constructed twice, as at a send. A default set or map loses its order, like one that was sent.

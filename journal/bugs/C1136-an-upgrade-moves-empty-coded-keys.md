@@ -8,6 +8,6 @@
 
 **Fix.** Whatever is no record spells them out, as it did.
 
-**Test.** `CodedTypesTest#anEmptyOneIsTheKeyThatItWasInFormatSeven`, with bytes that `3cbd999b` made, failed without the fix. On real nodes, the case `ops-4/types/upgrade-moves-empty-keys`.
+**Test.** `CodedTypesTest#anEmptyOneIsTheKeyThatItWasInFormatSeven`, with bytes that `3cbd999b` made, failed without the fix. On real nodes, the case `upgrades/upgrade-moves-empty-keys`.
 
 **Cost.** None. Keys with a protobuf enum have moved on purpose (C736), and the changelog now says that this ends their entries' subscriptions too.

@@ -10,6 +10,6 @@
 
 Two other orders were ruled out by reading. Closing the node after the executors are destroyed brings back [D759](D759-spring-stops-beans-before-the-node.md), since every bean is stopped before any is destroyed. Destroying the executors early takes them from processes that still run, and from `onStop`.
 
-**Test.** `StarterTest#aJobThatIsRunningKeepsTheNode` and `#aDelayedJobThatItsSchedulerWaitsForKeepsTheNode`. On real nodes they are the cases `clients-3/spring-virtual-job-loses-node` and `spring-own-executor-loses-node`.
+**Test.** `StarterTest#aJobThatIsRunningKeepsTheNode` and `#aDelayedJobThatItsSchedulerWaitsForKeepsTheNode`. On real nodes they are the cases `spring/spring-virtual-job-loses-node` and `spring-own-executor-loses-node`.
 
 **Cost.** The settings have no getters, so five private fields of Spring's are read. If a later Spring renames one, the node logs a warning and does not wait.

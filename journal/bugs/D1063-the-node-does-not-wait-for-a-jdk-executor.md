@@ -24,7 +24,7 @@
 
 **What is open.** Periodic jobs that are given to the scheduler directly, or whose bean gets the node without depending on it, still run. Nothing shows whether they use the node, and cancelling all would also end those that stop hooks rely on.
 
-**Test.** `StarterTest#onlyTheScheduledMethodsOfBeansThatUseTheNodeEndBeforeIt` was seen to fail without the fix. On real nodes, the case `conn-fixes-3/spring-periodic-job-loses-node` now passes. `#aSchedulerThatWaitsForItsJobsRunsNoPeriodicOneWithoutTheNode` is marked, and shows what is open.
+**Test.** `StarterTest#onlyTheScheduledMethodsOfBeansThatUseTheNodeEndBeforeIt` was seen to fail without the fix. On real nodes, the case `spring/spring-periodic-job-loses-node` now passes. `#aSchedulerThatWaitsForItsJobsRunsNoPeriodicOneWithoutTheNode` is marked, and shows what is open.
 
 ## Jobs of a pool that has only `setAwaitTerminationSeconds`
 
@@ -34,4 +34,4 @@
 
 **Considered, not built.** Without the flag, Spring interrupts the jobs before it waits. A node that simply waited would spend the whole limit on a job that runs until it is interrupted.
 
-**Test.** `StarterTest#aJobThatItsPoolInterruptsInVainAndThenWaitsForKeepsTheNode`, which is marked too. On real nodes it is the case `conn-fixes-3/spring-limit-alone-loses-node`.
+**Test.** `StarterTest#aJobThatItsPoolInterruptsInVainAndThenWaitsForKeepsTheNode`, which is marked too. On real nodes it is the case `spring/spring-limit-alone-loses-node`.

@@ -1,6 +1,6 @@
 # D1081. A node whose disk is full exits at its start
 
-**Found by** a model's test of full disks on real nodes: `full-start` in `verify/cases/ops-3`.
+**Found by** a model's test of full disks on real nodes: `full-start` in `verify/cases/disks`.
 
 **How it showed.** The node exited, since it could not write `admin-url`. With all disks full, none could return to delete anything; see [D380](D380-a-full-disk-passes-for-an-old-one.md).
 

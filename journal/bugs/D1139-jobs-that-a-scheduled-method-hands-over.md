@@ -8,6 +8,6 @@
 
 **Fix.** If a method was cancelled, the executors' limits begin anew. To cancel first lost, since a job may wait for a periodic run.
 
-**Test.** `AwaitedJobsTest` failed without the fix. Its first form could also fail by chance, since Spring counts a job only once its thread runs; it now waits for that. On real nodes, the case `core-fixes-4/spring/spring-async-scheduled-loses-node`.
+**Test.** `AwaitedJobsTest` failed without the fix. Its first form could also fail by chance, since Spring counts a job only once its thread runs; it now waits for that. On real nodes, the case `spring/spring-async-scheduled-loses-node`.
 
 **Cost.** A stop can take twice an executor's limit.

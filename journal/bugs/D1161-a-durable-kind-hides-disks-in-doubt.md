@@ -8,6 +8,6 @@
 
 **Fix.** Only the check of `down`'s names looks at the retentions.
 
-**Test.** `RestartInDoubtTest#statusNamesTheLostDiskAlsoIfADurableKindIsDeclared` failed without the fix. On real nodes, `down-hides-doubt` and `status-hides-doubt` in `verify/cases/ops-fixes-4`.
+**Test.** `RestartInDoubtTest#statusNamesTheLostDiskAlsoIfADurableKindIsDeclared` failed without the fix. On real nodes, `down-hides-doubt` and `status-hides-doubt` in `verify/cases/quorums`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It begins after that wait.
 
-**Test.** `AwaitedJobsTest#soDoesOneThatALongRunHandsOverAtItsEnd` failed without the fix. On real nodes, the case `last-fixes-4/spring/spring-late-handover-loses-node`.
+**Test.** `AwaitedJobsTest#soDoesOneThatALongRunHandsOverAtItsEnd` failed without the fix. On real nodes, the case `spring/spring-late-handover-loses-node`.
 
 **Cost.** A stop can take the scheduler's limit and twice the executor's.

@@ -8,4 +8,4 @@
 
 **Fix.** It closes [just before](D951-spring-closes-the-node-under-running-jobs.md) the ordinary phase. Beans that depend on the node still stop before it, whatever their phase.
 
-**Test.** `StarterTest#aBeanThatProcessesMayUseStopsAfterTheNode`. On real nodes it is the case `clients/spring-on-stop-cannot-use-beans`.
+**Test.** `StarterTest#aBeanThatProcessesMayUseStopsAfterTheNode`. On real nodes it is the case `spring/spring-on-stop-cannot-use-beans`.

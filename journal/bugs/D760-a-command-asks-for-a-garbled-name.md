@@ -8,4 +8,4 @@
 
 **Fix.** `bin/troupe` refuses any text argument with that character, and names the cure.
 
-**Test.** `UndecodedArgumentTest`. On real nodes it is the case `ops/get-without-locale`.
+**Test.** `UndecodedArgumentTest`. On real nodes it is the case `restores/get-without-locale`.

@@ -1,6 +1,6 @@
 # N1070. `whereIs` misses an entity that was reached
 
-**Found by** a model's test of the core on real nodes (`verify/cases/core-3`, `where-after-a-move`).
+**Found by** a model's test of the core on real nodes (`verify/cases/timers`, `where-after-a-move`).
 
 **How it showed.** After `moveTo` and `reach`, `whereIs` did not give the reached pid in 69 of 2,782 rounds.
 

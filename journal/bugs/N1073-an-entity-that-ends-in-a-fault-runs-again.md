@@ -1,6 +1,6 @@
 # N1073. An entity that ends itself in a fault runs again
 
-**Found by** a model's test of the core on real nodes (`verify/cases/core-3`, `stops-in-a-fault`). It is the untraced rest of N751.
+**Found by** a model's test of the core on real nodes (`verify/cases/timers`, `stops-in-a-fault`). It is the untraced rest of N751.
 
 **How it showed.** In a cut of three to three, 360 of 1,242 entities that had called `self.stop()` ran again, all from the side without their quorum. So did 4 of 1,352 around a kill.
 

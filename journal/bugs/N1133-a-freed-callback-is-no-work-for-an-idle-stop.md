@@ -8,8 +8,8 @@
 
 **Fix.** A callback that no longer needs its process's end becomes an ordinary one, in the one place that all kinds of stop ask. One of `onIdle` on `ended()` holds the senders back from the start, as at `3cbd999b`.
 
-**The first form** took every such callback of `onIdle` for idle work, but held nobody back for it. Its stop was then called off, and `onIdle` ran again at once: up to 70,000 times in 4 s, in a model's test on real nodes (`core-4/idle-stop-spins`).
+**The first form** took every such callback of `onIdle` for idle work, but held nobody back for it. Its stop was then called off, and `onIdle` ran again at once: up to 70,000 times in 4 s, in a model's test on real nodes (`passivation/idle-stop-spins`).
 
-**Test.** Two tests of `IdleStopTest` failed without the fix, and two more with its first form. On real nodes, the cases `idle-stop-loses-mail` and `passivation-drops-a-callback` of `verify/cases/core-4`.
+**Test.** Two tests of `IdleStopTest` failed without the fix, and two more with its first form. On real nodes, the cases `idle-stop-loses-mail` and `passivation-drops-a-callback` of `verify/cases/passivation`.
 
 **Cost.** [N1164](N1164-an-old-idle-callback-holds-senders-back.md), as at `3cbd999b`.

@@ -8,6 +8,6 @@
 
 **Fix.** The request to stop counts them until they have been handled.
 
-**Test.** Two tests of `IdleStopTest` failed without the fix. On real nodes, the case `core-4/idle-stop-drops-postponed`.
+**Test.** Two tests of `IdleStopTest` failed without the fix. On real nodes, the case `passivation/idle-stop-drops-postponed`.
 
 **Cost.** None.

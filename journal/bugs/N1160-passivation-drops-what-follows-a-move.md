@@ -8,6 +8,6 @@
 
 **Fix.** Such stages count as ordinary work once the move has answered (`AfterOwnEnd`).
 
-**Test.** `IdleStopTest#passivationWaitsForWhatFollowsAMoveThatHasEndedNothing` was marked, and passes unchanged. On real nodes, the case `core-4/passivation-drops-a-moves-callback`.
+**Test.** `IdleStopTest#passivationWaitsForWhatFollowsAMoveThatHasEndedNothing` was marked, and passes unchanged. On real nodes, the case `passivation/passivation-drops-a-moves-callback`.
 
 **Cost.** A chain of a move that moves nothing and then a stop, on the entity itself, waits for itself. It takes 10 s and reports an unconfirmed stop, but loses nothing.

@@ -8,6 +8,6 @@
 
 **Fix.** Every callback of `onIdle` holds the senders back. The exception is gone.
 
-**Test.** `IdleStopTest#aStopInTheCallbackOfItsOwnMoveTakesEffect` failed without the fix. On real nodes, `last-fixes-4/idle-stop-after-a-move-loses-mail` and `core-4/idle-stop-spins` pass.
+**Test.** `IdleStopTest#aStopInTheCallbackOfItsOwnMoveTakesEffect` failed without the fix. On real nodes, `passivation/idle-stop-after-a-move-loses-mail` and `passivation/idle-stop-spins` pass.
 
 **Cost.** Senders can wait for that callback for up to a second, as for any other.

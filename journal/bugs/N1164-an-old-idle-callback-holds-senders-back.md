@@ -6,7 +6,7 @@
 
 **Cause.** The callbacks of `onIdle` are counted for the process, and not for each try to stop it.
 
-**A second form** came with the fix of N1163, which is kept since it ended a loss. If `onIdle` puts a callback on its own handle's `stop()`, up to 48 of 2,044 calls waited for a second (the case `idle-4/own-stop-holds-senders`). Probably that callback needs the entity's end too.
+**A second form** came with the fix of N1163, which is kept since it ended a loss. If `onIdle` puts a callback on its own handle's `stop()`, up to 48 of 2,044 calls waited for a second (the case `passivation/own-stop-holds-senders`). Probably that callback needs the entity's end too.
 
 **Fix.** Each try counts only the callbacks of its own `onIdle` (`IdleStop`).
 
@@ -14,6 +14,6 @@
 
 **What stays** is the documented rule of `Behavior.onIdle`: any other callback of this try may want to stop, and so holds senders back until it has run, for a second at most.
 
-**Test.** `IdleStopTest#aCallbackOfAnEarlierOnIdleThatAwaitsItsEndHoldsNobodyBack` was marked, and passes unchanged. `aCallbackOnItsOwnStopHoldsNobodyBackAndCannotLoseAMessage` failed without the second fix. On real nodes, the case `last-fixes-4/old-idle-callback-holds-senders`.
+**Test.** `IdleStopTest#aCallbackOfAnEarlierOnIdleThatAwaitsItsEndHoldsNobodyBack` was marked, and passes unchanged. `aCallbackOnItsOwnStopHoldsNobodyBackAndCannotLoseAMessage` failed without the second fix. On real nodes, the case `passivation/old-idle-callback-holds-senders`.
 
 **Cost.** None.

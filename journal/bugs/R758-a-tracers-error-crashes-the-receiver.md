@@ -8,4 +8,4 @@
 
 **Fix.** It catches whatever the tracer throws, in all four places.
 
-**Test.** `ObservationsTest#aTracerThatThrowsCostsNoMessage`. On real nodes it is the case `clients/trace-handler-loses-messages`.
+**Test.** `ObservationsTest#aTracerThatThrowsCostsNoMessage`. On real nodes it is the case `spring/trace-handler-loses-messages`.

@@ -18,6 +18,6 @@ A program played such backups on the placement alone: 4 to 12 nodes, 1 to 5 zone
 
 Salvaging from every stale store was not built, since it brings back only what some copy has.
 
-**Test.** `RecordsStoriesTest#aBackupIsWholeThoughEachNodeIsRemovedWhileItIsCopied` failed before, and `ReplicaPlacementTest` checks more sizes. On real nodes, `slow-backup` in `verify/cases/ops-3` found all 720 writes, in one run.
+**Test.** `RecordsStoriesTest#aBackupIsWholeThoughEachNodeIsRemovedWhileItIsCopied` failed before, and `ReplicaPlacementTest` checks more sizes. On real nodes, `slow-backup` in `verify/cases/restores` found all 720 writes, in one run.
 
 **Cost.** The view has a new format, with up to three more names for each group while a node is away. Until that node returns, shards can be less even: in that program the busiest node had 1% more on average, and 15% more in the worst case that was looked at.

@@ -8,6 +8,6 @@
 
 **Fix.** The limit stands while no member asks for one. A lowering ends it only if all members that ask for a limit then ask for the same.
 
-**Test.** Two tests of `AskedLimitsTest` failed without the fix. The cases are `canary` and `one-lowers` in `verify/cases/retention-3`.
+**Test.** Two tests of `AskedLimitsTest` failed without the fix. The cases are `canary` and `one-lowers` in `verify/cases/retention`.
 
 **Cost.** None.

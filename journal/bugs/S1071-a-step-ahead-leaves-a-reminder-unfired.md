@@ -1,6 +1,6 @@
 # S1071. A step ahead leaves a reminder unfired
 
-**Found by** a model's test of the core on real nodes (`verify/cases/core-3`, `late-after-a-step`).
+**Found by** a model's test of the core on real nodes (`verify/cases/timers`, `late-after-a-step`).
 
 **How it showed.** Entities moved to a node whose clock was ten minutes slow, and was then put right. None of 20 reminders had come 15 s after its time.
 

@@ -1,6 +1,6 @@
 # S1072. A step back stops a periodic reminder
 
-**Found by** a model's test of the core on real nodes (`verify/cases/core-3`, `every-after-a-step`).
+**Found by** a model's test of the core on real nodes (`verify/cases/timers`, `every-after-a-step`).
 
 **How it showed.** After all clocks went back ten minutes, `remindEvery` with 3 s did not come in 20 s to entities that had moved or were passivated.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Callbacks are released only between handlers.
 
-**Test.** `PauseTest#aReceiveAfterAJoinedSaveLetsNothingOvertakeItsCallback` failed without the fix. On real nodes, the case `core-4/receive-lets-a-message-overtake`.
+**Test.** `PauseTest#aReceiveAfterAJoinedSaveLetsNothingOvertakeItsCallback` failed without the fix. On real nodes, the case `passivation/receive-lets-a-message-overtake`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Homes agree only if they show the same dots too.
 
-**Test.** `AgreedReadAfterAHealTest#homesWithEqualSumsOfDifferentWritesDoNotAgree`. On real nodes it is the case `core/agreed-counter`.
+**Test.** `AgreedReadAfterAHealTest#homesWithEqualSumsOfDifferentWritesDoNotAgree`. On real nodes it is the case `saves/agreed-counter`.
 
 **Cost.** An agreed read of a value that is being rewritten with the same content may need another round.

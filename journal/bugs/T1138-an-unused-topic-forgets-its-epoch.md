@@ -8,6 +8,6 @@
 
 **Fix.** None, and none was tried. To keep them takes memory for every topic that ever existed, or a write to disk for each release, which a topic in memory is meant to do without.
 
-**Test.** `PlannedEventsTest#aReaderThatHasMissedNothingGetsNoGapAfterAPassivation`, marked. On real nodes, the case `clients-4/quiet-room-gives-a-gap`.
+**Test.** `PlannedEventsTest#aReaderThatHasMissedNothingGetsNoGapAfterAPassivation`, marked. On real nodes, the case `clients/quiet-room-gives-a-gap`.
 
 **Cost.** None.

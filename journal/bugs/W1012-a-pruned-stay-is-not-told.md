@@ -14,7 +14,7 @@
 
 **What that left.** A user has marks of only 600 rooms, so an unseen stay is still not told once its user has left 600 to 1,000 other rooms that had posts. `PruningTest#everyRoomKeepsItsMark` shows that.
 
-**Attempt: keep every mark.** In the case `very-old-stays` of `verify/cases/chat-fixes-3`, a laptop misses 1,200 stays and then signs in three times. Each row is one run on real nodes.
+**Attempt: keep every mark.** In the case `very-old-stays` of `verify/cases/members`, a laptop misses 1,200 stays and then signs in three times. Each row is one run on real nodes.
 
 | Marks | Rooms told at the first sign-in | At the second | At the third |
 | --- | --- | --- | --- |

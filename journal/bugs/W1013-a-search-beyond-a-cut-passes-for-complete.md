@@ -8,7 +8,7 @@
 
 **Fix.** The search goes on until all homes agree, or a read has met all `WritesInReach`. It is repeated after 5 to 7.5 s, but not while three nodes are away, and it is put off while the node is behind. A new room that waits for it gets a gap if three nodes are away, or after 20 s of doubt.
 
-**Test.** `UnseenMembershipsTest#aSearchThatMayHaveMissedAStayIsRepeated` and the two after it, and the case `stay-beyond-a-cut` of `verify/cases/chat-fixes-3`.
+**Test.** `UnseenMembershipsTest#aSearchThatMayHaveMissedAStayIsRepeated` and the two after it, and the case `stay-beyond-a-cut` of `verify/cases/members`.
 
 **Cost.** While a home is away, a search takes a second read, and a room that is new to the client waits for it for about 6 s. While three nodes are away, such a room begins with a gap, even if nothing was lost.
 

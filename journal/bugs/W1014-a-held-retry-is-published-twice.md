@@ -8,6 +8,6 @@
 
 **Fix.** A key lasts for both times and the 15 s for queues: 135 s in a durable topic, and at least 55 s in others. A shorter way alone would not do, since the queues leave 3 s of those 15.
 
-**Test.** `RetryKeysTest#aKeyLastsForARetryThatIsSentInTimeAndThenHeldUp`, and the case `held-retry` of `verify/cases/chat-fixes-3`. Five tests in `RetryKeysTest` and `TopicLogTest` that wait for a key's end now wait longer, by just the 60 s or 20 s that it has gained.
+**Test.** `RetryKeysTest#aKeyLastsForARetryThatIsSentInTimeAndThenHeldUp`, and the case `held-retry` of `verify/cases/members`. Five tests in `RetryKeysTest` and `TopicLogTest` that wait for a key's end now wait longer, by just the 60 s or 20 s that it has gained.
 
 **Cost.** By calculation, a durable topic's keys take 80% more heap and as much more reading when it opens. Its million keys last for 7,400 keyed messages a second, down from 13,300. An owner with no room to read keys back refuses keyed requests for 130 s in place of 70. None of that was measured under load.

@@ -6,7 +6,7 @@
 
 **Cause.** By reading, stays without posts count towards the 1,000 rooms in a client's `left`, but not towards the 600 marks of `Pruning`.
 
-**Test.** `PruningTest#aClientThatHasReadEverythingRemembersEachRoomWithAMark`, and the case `forgotten-mark` of `verify/cases/chat-fixes-3`.
+**Test.** `PruningTest#aClientThatHasReadEverythingRemembersEachRoomWithAMark`, and the case `forgotten-mark` of `verify/cases/members`.
 
 **Attempts.** None in code. Counting empty stays against the marks would turn this gap into a silent loss for a client that was away. Clients would have to forget the rooms without posts first, and `left` does not say which those are.
 

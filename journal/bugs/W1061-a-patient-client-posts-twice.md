@@ -8,6 +8,6 @@
 
 **Fix.** `signed_in` says in `keys_ms` how long rooms remember keys; without that the client assumes 15 seconds. That time counts from the first try that may have taken effect. It is checked as the frame leaves, since a frame can also wait for the rate limit. After it the post is given up with `mayTakeEffect`.
 
-**Test.** "an unconfirmed post is sent again only in its key's time" and "nor is it after the device has slept" in `client.test.js`. On real nodes it is the case `clients-3/patient-post-appears-twice`.
+**Test.** "an unconfirmed post is sent again only in its key's time" and "nor is it after the device has slept" in `client.test.js`. On real nodes it is the case `clients/patient-post-appears-twice`.
 
 **Cost.** `signed_in` has one more field. An unconfirmed post is given up after a minute, or after 20 seconds if posts are only in memory, whatever the patience.

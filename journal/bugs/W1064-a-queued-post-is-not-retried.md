@@ -8,6 +8,6 @@
 
 **Fix.** It counts from when the frame leaves.
 
-**Test.** "a key's time begins as the post leaves" in `client.test.js` failed without the fix. On real nodes it is the case `conn-fixes-3/queued-post-is-not-retried`.
+**Test.** "a key's time begins as the post leaves" in `client.test.js` failed without the fix. On real nodes it is the case `clients/queued-post-is-not-retried`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A majority of [one record](../one-record-for-each-user.md) has every stay, so no read is in doubt.
 
-**Test.** `AbsentHomeTest#aClientThatLacksNothingGetsNoGapThoughOlderSpansWerePruned`, marked as a race, since it showed in one run of two. `MissedStaysTest#aClientThatLacksNothingGetsNoGapAfterManyStays` replaces it. On real nodes, the case `chat-fixes-4/gaps-after-a-lost-zone`.
+**Test.** `AbsentHomeTest#aClientThatLacksNothingGetsNoGapThoughOlderSpansWerePruned`, marked as a race, since it showed in one run of two. `MissedStaysTest#aClientThatLacksNothingGetsNoGapAfterManyStays` replaces it. On real nodes, the case `members/gaps-after-a-lost-zone`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** The room first asks whether a ticket is a retry. Checks run side by side and are shared by key, and only an author's own posts wait for each other. See [conversations](../conversations.md).
 
-**Test.** `ModerationTest`, which fails with the hook put back into the room, and `verify/cases/conversations/run . moderation`.
+**Test.** `ModerationTest`, which fails with the hook put back into the room, and `verify/cases/run . conversations/moderation`.
 
 **Cost.** Hooks that have `mayPost` start a process for each post. Hooks without a check cost nothing.

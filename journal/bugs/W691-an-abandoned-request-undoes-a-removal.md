@@ -10,7 +10,7 @@
 
 A pipelined request was at first dated too late in two ways. If it began in one read with the end of the one before, it got the date of its next read. Each read now goes to the decoder in two parts, so that the request of its last byte is dated too. And one that lay unread while the one before was answered got the date of that answer. An answer now counts only if the socket was empty.
 
-**Test.** `RightsTest`, `ArrivalsTest` and `ProxiedChangeTest`, which also shows what is open, and the case `chat-fixes-2/pipelined-put`.
+**Test.** `RightsTest`, `ArrivalsTest` and `ProxiedChangeTest`, which also shows what is open, and the case `members/pipelined-put`.
 
 **Cost.** A change begins 1 ms later, and each response takes one more system call. One that has waited for its user to be restarted gets 503 or 504 and must be sent again, since the new run does not know what the old one did last.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The end of each membership is revoked, so a node either hears of it or has no lease that covers that time. The forwarder compares the ends that it has heard of with those that its lists have shown (`ListedEnds`). If one is left over, or the lease has a hole, its sessions search as at a sign-in, and new rooms wait for that. They also search after every interruption and every crash of the forwarder. A leave that is written only at a later try is now revoked too. As at a sign-in, only a client that sends `left` is told.
 
-**Test.** `StayBetweenListsTest`, and the case `stay-in-pause` of `verify/cases/pauses`.
+**Test.** `StayBetweenListsTest`, and the case `stay-in-pause` of `verify/cases/members`.
 
 **Cost.** One agreed read for each session after such an event, which is put off while the node is behind. The news of an end has one more number, and a forwarder one more object.

@@ -1,7 +1,7 @@
 // Five nodes go from the checkout OLD to this one under load, one at a time, and one goes back halfway.
 // No post may fail, and every client must get every post of its room once, in order, and with no lost gap.
 import fs from "node:fs";
-import {CONTROL, DIR, ROOT, client, cluster, history, log, nodes, range, ready, sleep, startFrom, stop, troupe, until, verdict} from "../cases/clients/rig.mjs";
+import {CONTROL, DIR, ROOT, client, cluster, history, log, nodes, range, ready, sleep, startFrom, stop, troupe, until, verdict} from "../cases/rig/chat.mjs";
 
 const OLD = process.env.OLD, ROOMS = 20, USERS = 60;
 const check = (holds, fault) => holds || verdict(true, fault);

@@ -1,7 +1,7 @@
 import net from "node:net";
 import http from "node:http";
 import {generateKeyPairSync, createSign, randomBytes} from "node:crypto";
-import {cluster, client, raw, api, must, token, sleep, until, log, brief, nodes, stop, start, ready, url, verdict, CONTROL, range, each, post, history, proxy, hooksJar, flag, lines, troupe, now, b64} from "./rig.mjs";
+import {cluster, client, raw, api, must, token, sleep, until, log, brief, nodes, stop, start, ready, url, verdict, CONTROL, range, each, post, history, proxy, hooksJar, flag, lines, troupe, now, b64} from "../rig/chat.mjs";
 const count = list => list.reduce((m, x) => ({...m, [x]: (m[x] ?? 0) + 1}), {});
 
 // A WebSocket client that reads everything, and answers pings only if asked to.

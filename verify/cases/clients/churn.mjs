@@ -1,7 +1,7 @@
 // Each user has one driver that joins and leaves, and checks every view of that, while disks are lost and nodes come and go.
 import fs from "node:fs";
 import {execFileSync} from "node:child_process";
-import {cluster, client, raw, api, token, history, must, sleep, until, log, nodes, stop, start, ready, now, range, each, allowCuts, cut, heal, hooksJar, flag, lines, verdict, troupe, DIR, url} from "./rig.mjs";
+import {cluster, client, raw, api, token, history, must, sleep, until, log, nodes, stop, start, ready, now, range, each, allowCuts, cut, heal, hooksJar, flag, lines, verdict, troupe, DIR, url} from "../rig/chat.mjs";
 const size = +(process.env.NODES ?? 5), kinds = (process.env.KINDS ?? "wipe wipe2 back back2 grow shrink longcut split killall term").split(" "), keep = process.env.KEEP_POSTS ?? "3600", durable = keep !== "0";
 if (durable) flag("export", 1);
 allowCuts(9);

@@ -1,5 +1,5 @@
 // Times edits, deletions and the erasure of a user, in a cluster with ROOMS small rooms and one of POSTS posts.
-import {api, client, cluster, each, log, must, range, verdict} from "../clients/rig.mjs";
+import {api, client, cluster, each, log, must, range, verdict} from "../rig/chat.mjs";
 
 const ROOMS = Number(process.env.ROOMS ?? 10_000), POSTS = Number(process.env.POSTS ?? 50_000), EDITS = 300, LANES = 64;
 const all = await cluster(3), faults = [];

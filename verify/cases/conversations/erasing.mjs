@@ -1,11 +1,12 @@
 // Posts are edited and deleted, and a user and rooms erased, while a node is down. Some of the posts are from before a
 // restore. Live and returning clients, history, conversations and the export must agree, also through that node and
-// after another restore, and within 15 minutes of its return no data folder may hold the texts. Run it with LIMIT=1500.
+// after another restore, and within 15 minutes of its return no data folder may hold the texts.
 // With RELEASED=CHECKOUT, that checkout's client, which knows no edits, must get every post that stands.
 import crypto from "node:crypto";
 import fs from "node:fs";
 import http from "node:http";
-import {DIR, api, client, cluster, each, history, log, must, range, ready, sleep, start, stop, token, troupe, until, url, verdict} from "../clients/rig.mjs";
+import {DIR, api, client, cluster, each, history, log, must, range, ready, sleep, start, stop, token, troupe, until, url, verdict, setUp} from "../rig/chat.mjs";
+setUp.isBalanced = true;
 
 const ROOMS = 24, TO_WIPE = 15 * 60_000, TO_SEAL = 70_000;
 const names = range(ROOMS).map(k => `room-${k}`), doomed = names.filter((_, k) => k % 4 === 3), kept = names.filter(it => !doomed.includes(it));

@@ -2,7 +2,7 @@
 // marks every post that it gets. It prints each phase's CPU and latencies, and then checks that nothing is unread.
 import fs from "node:fs";
 import {Worker} from "node:worker_threads";
-import {client, cluster, each, log, must, nodes, range, sleep, until, verdict} from "../clients/rig.mjs";
+import {client, cluster, each, log, must, nodes, range, sleep, until, verdict} from "../rig/chat.mjs";
 
 const USERS = Number(process.env.USERS ?? 4000), RATE = Number(process.env.RATE ?? 400), SECONDS = Number(process.env.SECONDS_EACH ?? 15);
 const ROOMS_OF_A_USER = 4, MEMBERS = 8, GROUPS = USERS / MEMBERS;
@@ -31,7 +31,7 @@ for (const user of range(USERS)) {
 
 // The crowd's one thread may be the slowest part, so a bystander on another times the nodes alone.
 const bystander = new Worker(`
-  import(${JSON.stringify(new URL("../clients/rig.mjs", import.meta.url))}).then(async ({client, sleep}) => {
+  import(${JSON.stringify(new URL("../rig/chat.mjs", import.meta.url))}).then(async ({client, sleep}) => {
     const chat = client("bystander", 1);
     chat.on("post", ({text}) => require("node:worker_threads").parentPort.postMessage(performance.now() - Number(text)));
     await chat.join("aside");

@@ -3,7 +3,7 @@
 import crypto from "node:crypto";
 import fs from "node:fs";
 import http from "node:http";
-import {DIR, client, cluster, each, history, log, must, range, sleep, stop, until, verdict} from "../clients/rig.mjs";
+import {DIR, client, cluster, each, history, log, must, range, sleep, stop, until, verdict} from "../rig/chat.mjs";
 
 const CROWD = 3000, secret = "a-webhook-secret-for-this-test-only-0123456789";
 const faults = [], archive = new Set(), told = new Map();

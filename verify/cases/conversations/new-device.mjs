@@ -2,7 +2,7 @@
 // within a second for 2,000 rooms: in calm, with a node killed, and after a restore from a backup.
 // Each time the rooms sleep at first, and a list through the server API must not wake them.
 import fs from "node:fs";
-import {DIR, client, cluster, each, log, must, range, ready, sleep, start, stop, troupe, until, verdict} from "../clients/rig.mjs";
+import {DIR, client, cluster, each, log, must, range, ready, sleep, start, stop, troupe, until, verdict} from "../rig/chat.mjs";
 
 const ROOMS = Number(process.env.ROOMS ?? 2000), OTHER_ROOMS = 50, LIMIT_MILLIS = ROOMS / 2;
 const all = await cluster(5, ["--keep-posts", "86400"]);

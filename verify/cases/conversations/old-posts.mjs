@@ -1,6 +1,6 @@
 // Posts of the built checkout OLD, which gave them no time, must show when they were written, and count as unread.
 // That checkout's JavaScript client must work on the new nodes, beside a device that marks what it reads.
-import {cluster, client, history, log, must, post, range, ready, sleep, start, stop, token, until, url, verdict} from "../clients/rig.mjs";
+import {cluster, client, history, log, must, post, range, ready, sleep, start, stop, token, until, url, verdict} from "../rig/chat.mjs";
 
 const {Tidewire: OldClient} = await import(`${process.env.OLD}/clients/javascript/src/index.js`);
 const all = await cluster(3, [], "", process.env.OLD);

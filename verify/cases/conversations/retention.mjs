@@ -2,7 +2,7 @@
 // room fills: 40 other rooms must go on, also with a second node dead, and that node's folder must stop growing.
 import crypto from "node:crypto";
 import fs from "node:fs";
-import {DIR, api, cluster, each, history, log, must, range, ready, sleep, start, stop, troupe, until, verdict} from "../clients/rig.mjs";
+import {DIR, api, cluster, each, history, log, must, range, ready, sleep, start, stop, troupe, until, verdict} from "../rig/chat.mjs";
 
 const SMALL_MB = 8, faults = [];
 const all = await cluster(5, ["--keep-posts", "30"]);

@@ -1,5 +1,5 @@
 import net from "node:net";
-import {cluster, client, raw, api, must, token, sleep, until, log, brief, nodes, stop, start, ready, url, verdict, CONTROL, range, each, post, proxy, hooksJar, flag, now} from "./rig.mjs";
+import {cluster, client, raw, api, must, token, sleep, until, log, brief, nodes, stop, start, ready, url, verdict, CONTROL, range, each, post, proxy, hooksJar, flag, now} from "../rig/chat.mjs";
 const count = list => list.reduce((m, x) => ({...m, [x]: (m[x] ?? 0) + 1}), {}), texts = c => c.of("post").map(p => p.text), lost = c => c.events.some(e => e.lost);
 // Forty members start a new client, which saves its snapshot and ends once it has signed in.
 async function shortVisits() {

@@ -1,7 +1,7 @@
 // Users join and leave fast, while their other devices close and resume. Every device's record is checked exactly.
 // NODES, KEEP_POSTS, KINDS (kill term pause cut bridge), SECS
 import fs from "node:fs";
-import {cluster, client, api, sleep, until, log, nodes, stop, start, ready, now, range, each, allowCuts, cut, heal, verdict, DIR, url} from "./rig.mjs";
+import {cluster, client, api, sleep, until, log, nodes, stop, start, ready, now, range, each, allowCuts, cut, heal, verdict, DIR, url} from "../rig/chat.mjs";
 const size = +(process.env.NODES ?? 3), kinds = (process.env.KINDS ?? "").split(" ").filter(Boolean), keep = process.env.KEEP_POSTS ?? "3600";
 allowCuts(size);
 const all = await cluster(size, ["--keep-posts", keep], "repair-after-s=300"), rnd = n => Math.random() * n, pick = a => a[Math.floor(rnd(a.length))], any = () => url(pick(all));

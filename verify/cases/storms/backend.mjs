@@ -1,9 +1,9 @@
 // One writer a room adds offline members, posts, marks and lists, so each answer is known exactly. A webhook checks, archives and pushes.
 import fs from "node:fs";
 import http from "node:http";
-import {nemesis} from "./nemesis.mjs";
-import {DIR, allowCuts, api, cluster, each, history, log, range, sleep, until, verdict} from "./rig.mjs";
-import {any, arg, troupe, violation, wrong} from "./common.mjs";
+import {nemesis} from "../rig/nemesis.mjs";
+import {DIR, allowCuts, api, cluster, each, history, log, range, sleep, until, verdict} from "../rig/chat.mjs";
+import {any, arg, troupe, violation, wrong} from "../rig/storm.mjs";
 const N = +arg("nodes", 7), ROOMS = +arg("rooms", 60), faults = arg("faults", "half,kill,isolate,pair,half,term,pause,all,split").split(",");
 const exported = new Map(), top = new Map(), missed = new Set(), owed = [], n = {posts: 0, marks: 0, lists: 0, refused: 0, exports: 0, misses: 0};
 http.createServer(async (q, a) => { let body = ""; try { for await (const part of q) body += part; } catch { return; } const m = JSON.parse(body);

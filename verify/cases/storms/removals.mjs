@@ -1,12 +1,12 @@
 // Users are added and removed without rest, while their devices sign in on any node and nodes are paused, cut off and killed.
 // Nothing that is posted after a removal's 204 or a leave's done may reach the user, and the user may post nothing.
-import {nemesis} from "./nemesis.mjs";
+import {nemesis} from "../rig/nemesis.mjs";
 import fs from "node:fs";
-import {DIR, allowCuts, api, cluster, cut, each, heal, log, nodes, range, ready, sleep, start, stop, token, url, verdict} from "./rig.mjs";
-import {any, arg, pick, random, some, troupe, violation, wrong} from "./common.mjs";
+import {DIR, allowCuts, api, cluster, cut, each, heal, log, nodes, range, ready, sleep, start, stop, token, url, verdict} from "../rig/chat.mjs";
+import {any, arg, pick, random, some, troupe, violation, wrong} from "../rig/storm.mjs";
 const N = +arg("nodes", 7), USERS = +arg("users", 24), faults = arg("faults", "pause,isolate,pair,kill,split,gone,blink").split(",");
 allowCuts(N);
-const all = await cluster(N, [], undefined, all => all.forEach(i => fs.appendFileSync(`${DIR}/c/n${i}/troupe.properties`, "\nrepair-after-s=10\n")));
+const all = await cluster(N, [], "", undefined, all => all.forEach(i => fs.appendFileSync(`${DIR}/c/n${i}/troupe.properties`, "\nrepair-after-s=10\n")));
 let running = true; const n = {cycles: 0, leaves: 0, secrets: 0, tries: 0, heard: 0, signIns: 0, lists: 0}, ok = r => r.status >= 200 && r.status < 300;
 async function insist(...a) { while (running) { const r = await api(any(all), a[0], a[1], a[2], Math.random() < 0.2 ? 150 : 5000); if (ok(r)) return r; await sleep(100); } }
 const load = each(USERS, async u => {

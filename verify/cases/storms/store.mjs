@@ -2,10 +2,10 @@
 // Every accepted post, and every post that a reader was shown, must stand at the end: once, with its position and its time.
 import fs from "node:fs";
 import {execFileSync as sh} from "node:child_process";
-import {DIR, ROOT, api, cluster, each, history, log, nodes, range, ready, sleep, start, stop, verdict} from "./rig.mjs";
-import {any, arg, pick, random, some, troupe, violation, well, wrong} from "./common.mjs";
+import {DIR, ROOT, api, cluster, each, history, log, nodes, range, ready, sleep, start, stop, verdict} from "../rig/chat.mjs";
+import {any, arg, pick, random, some, troupe, violation, well, wrong} from "../rig/storm.mjs";
 const N = +arg("nodes", 3), OLD = arg("old"), ROOMS = 40, faults = arg("faults", "one,all,all,start,harm,harm-all,full").split(","), data = i => `${DIR}/c/n${i}/data`;
-const all = await cluster(N, ["--keep-posts", "36000"], OLD ?? ROOT, all => { if (faults.includes("full")) { fs.mkdirSync(data(1), {recursive: true}); sh("mount", ["-t", "tmpfs", "-o", "size=3g", "none", data(1)]); } });
+const all = await cluster(N, ["--keep-posts", "36000"], "", OLD ?? ROOT, all => { if (faults.includes("full")) { fs.mkdirSync(data(1), {recursive: true}); sh("mount", ["-t", "tmpfs", "-o", "size=3g", "none", data(1)]); } });
 const known = range(ROOMS).map(() => new Map()), refused = new Set(), counts = {}; let running = true, accepted = 0;
 const pad = () => Array.from({length: Math.random() < 0.2 ? 5 : 3900}, () => String.fromCharCode(0x4e00 + Math.random() * 20000)).join("");
 function see(room, id, position, time) {

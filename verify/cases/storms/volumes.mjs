@@ -4,12 +4,12 @@
 import crypto from "node:crypto";
 import fs from "node:fs";
 import {execFileSync as sh} from "node:child_process";
-import {DIR, ROOT, allowCuts, api, cluster, cut, each, heal, history, log, must, nodes, range, ready, sleep, start, stop, verdict} from "./rig.mjs";
-import {any, arg, pick, random, some, troupe, violation, well, wrong} from "./common.mjs";
+import {DIR, ROOT, allowCuts, api, cluster, cut, each, heal, history, log, must, nodes, range, ready, sleep, start, stop, verdict} from "../rig/chat.mjs";
+import {any, arg, pick, random, some, troupe, violation, well, wrong} from "../rig/storm.mjs";
 const N = +arg("nodes", 5), OLD = arg("old"), ROOMS = 24, BRIEF = 16, TOLERATED = N > 4 ? 2 : 1;
 const faults = arg("faults", "one,harm,all,empty,pause,harm,start,back,isolate,harm").split(","), data = i => `${DIR}/c/n${i}/data`;
 allowCuts(N);
-const all = await cluster(N, ["--keep-posts", "36000"], OLD ?? ROOT, all => all.forEach(i => fs.appendFileSync(`${DIR}/c/n${i}/troupe.properties`, "\nrepair-after-s=10\n")));
+const all = await cluster(N, ["--keep-posts", "36000"], "", OLD ?? ROOT, all => all.forEach(i => fs.appendFileSync(`${DIR}/c/n${i}/troupe.properties`, "\nrepair-after-s=10\n")));
 // Harm to a volume may lie unnoticed, so only these nodes ever lose anything.
 const frail = some(all, TOLERATED), n = {posts: 0, edits: 0, deletions: 0, erasures: 0, racesWon: 0, reads: 0, retries: 0};
 let running = true, isRevising = !OLD;

@@ -1,1 +1,0 @@
-../../clients-2/spring/Probes.java

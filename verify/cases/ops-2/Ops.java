@@ -1,1 +1,0 @@
-../ops/Ops.java

@@ -1,1 +1,0 @@
-../ops/Dur.java
