@@ -16,7 +16,7 @@ A named test was run for this page only if [the runs](#the-runs) say so. The oth
 
 | | What had become weaker | What was done | Review |
 | --- | --- | --- | --- |
-| X1 | Every deadline assumed spare CPU | Open: O4. The assumption is gone from [the promises](../docs/promises.md) | Agreed. The promise is the brief's again, and O4 still breaks it |
+| X1 | Every deadline assumed spare CPU | Open: O4. The assumption is gone from [the promises](../docs/promises.md) | Agreed. The promise is the original one again, and O4 still breaks it |
 | X2 | The scale of 120 nodes was not promised, and F3 bounded no merge | Open: L763, which has no marked test. The scale is listed as not shown. F3 is said again: `OldWritersTest#aHealCostsWhatWasWrittenAndNotWhatWasWrittenLongAgo` and `LongCutTest`. In the second, both sides add and remove for 30 s. They wrote 0.5 MB beside 4.6 MB of older data, and all nodes sent 1.0 MB to merge it | The first test bounds no merge after 30 s of writes on both sides. The second was added for that, after the review |
 | X3 | A watch that is made late in a cut need not fire | Right. P2 speaks of an unreachable node. A detour carries the same stream, so messages and true signals arrive. The cut still ends the old stream first, and fires its watches. `DetoursTest`, `BridgedCutTest` | Agreed. `DetoursTest` demands the old stream's end in 3.5 s |
 | X4 | Waiting beside 1,000 spinning handlers was a limit | Open: R11. The manual calls it a bug, and promises isolation. `BusyHandlersTest` has the part that holds | Agreed. R11 has a marked test |
@@ -31,8 +31,8 @@ A named test was run for this page only if [the runs](#the-runs) say so. The oth
 | X13 | Removed elements leave nothing behind | Said again: `HalfDoneRemovalsTest`, `ResetsTest`. Open while three disks are missing: S9 | Agreed. The first test demands no rows within 15 s |
 | X14 | Lists of members need `down`. An idle user's clients are interrupted in a cut from its homes | The first is open: S414. The second is right: a node that reaches no home cannot know that the user is still a member, and guessing lets a removed user read on (W690). It is signalled, and ends with the cut. `JoinInACutTest` | Agreed. The test demands the signal, and the missed post after the heal |
 | X15 | Replacing a machine that still runs, also from a snapshot | Said again: `ReplacementStoriesTest`, `ReplacedMachineTest` | Agreed. Only the simulated test has a snapshot |
-| X16 | Three folders that are put back lose writes without a warning | Open: D5. D603 and D604 made more such losses noticed | Agreed. Three disks are beyond the brief's two crashes |
-| X17 | An upgrade needs a stop of all nodes | Right only where the wire version changes: nodes that disagree on a quorum's rules must not serve together, and they refuse each other. Within a version, `RollingRestartTest` holds. A rolling upgrade across versions was never built | **In part.** The refusal is right, and the brief asks no more. But the promise stays weaker: wire versions 7 and 8 each needed a stop of all, and the test upgrades only the application |
+| X16 | Three folders that are put back lose writes without a warning | Open: D5. D603 and D604 made more such losses noticed | Agreed. Three disks are beyond P4's two crashes |
+| X17 | An upgrade needs a stop of all nodes | Right only where the wire version changes: nodes that disagree on a quorum's rules must not serve together, and they refuse each other. Within a version, `RollingRestartTest` holds. A rolling upgrade across versions was never built | **In part.** The refusal is right, and the promises ask no more. But the promise stays weaker: wire versions 7 and 8 each needed a stop of all, and the test upgrades only the application |
 | X18 | Strangers, floods and garbage harm nobody | Said again: `HandshakeFloodTest`, `FuzzTest`, `LimitsTest`. W781, W782 and D783 had broken it, and are mended | The manual has it. `HandshakeFloodTest` bounds what strangers hold, and demands that a node gets in. The other two were not read |
 | X19 | Private files, and the demo's guard against other sites | Said again: `PrivacyTest`, `InitTest#everyKeyAndTokenIsItsOwnersAlone`, `DemoTest#otherSitesCanNeitherKillNodesNorGetTokens` | Agreed. The three tests demand the modes and the 403s |
 | X20 | Eight short promises were unsaid | Said again. A signal before any later message: `RemoteSignalsTest`, `UnfoundHolderTest`. Signals need no room: `BackPressureTest`. Linked before it runs: `RemoteStartTest`. No name lost without a fault, and idle holders: `bin/verify faults`. A mended disk: `RealStateTest`. Overload: `OverloadTest`, `BusyNodeTest`; open are N37 and O4. Status 70 without memory was mended as D780 | Agreed, from a sample of the tests. That of status 70 is `OutOfMemoryExitTest` |
@@ -40,7 +40,7 @@ A named test was run for this page only if [the runs](#the-runs) say so. The oth
 | X22 | A send by a registered name fails at once if its replicas are out of reach | Right, and in the manual. Its holder may be any process, so all later sends of that sender must wait behind it to keep their order. It comes back, and fires the monitors. `UnfoundHolderTest#aSendToItComesBackAtOnceAndHoldsNoLaterOneUp`, and the two cases after it | The reason is sound, but only the signal had a test. Those three cases were added after the review |
 | X23 | A first change waits for a pong. Only members may list a room | Right. The pong shows that a change is no leftover of an abandoned connection, which could undo a later one (`ChallengeTest`), and WebSocket clients must send it anyway. The second is the safe default, and `mayList` opens it | Reason sound |
 | X24 | A store from before the horizon is set aside | Right. The horizon rises only when the homes have all that was acknowledged, so only unconfirmed writes go, which may take effect never. A merge could bring removed data back. Scenario `horizon` | Reason sound, and in the manual |
-| X25 | Among three or four nodes, a durable post needs two disks | D601 and D615 mended the fall to two disks without an operator, and D491 the missing third copy. The rest is right. P4 is about shared state, which takes three disks at every size. Needing all three would stop every room at each restart, and two lost disks of three or four are beyond the assumption on voters | Agreed, since P4 is about shared state. The assumption on voters is no reason: the brief lacks it |
+| X25 | Among three or four nodes, a durable post needs two disks | D601 and D615 mended the fall to two disks without an operator, and D491 the missing third copy. The rest is right. P4 is about shared state, which takes three disks at every size. Needing all three would stop every room at each restart, and two lost disks of three or four are beyond the assumption on voters | Agreed, since P4 is about shared state. The assumption on voters is no reason: the original promise lacks it |
 
 ## Checks
 

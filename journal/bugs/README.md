@@ -1,7 +1,7 @@
 # Bugs
 
-One page for each bug that was proven at `fd9fed19`, or found while those were fixed: how it showed, its cause, its fix, its test and what the fix cost.
-Those marked *open* are wholly or partly among the [known issues](../../docs/known-issues.md).
+**The open ones are listed in the [known issues](../../docs/known-issues.md).** This is the archive, with one page for each bug: how it showed, its cause, its fix, its test and what the fix cost.
+Those marked *open* are not, or not wholly, fixed.
 
 **Processes and supervisors**
 - [R1](R1-busy-processes-starve-mail-from-outside.md). Processes that always have work starve the network, the timers and kills
