@@ -65,6 +65,10 @@ public final class HintedHandoff {
   private boolean areAllDue;
   private boolean takingStock;
   private boolean forgetting;
+
+  /** Whether a search of the whole stock may find a shard to forget. */
+  private boolean hasNewsToForget;
+
   private Stock stock = new Stock(Map.of(), Map.of(), 0);
   private long stockView;
 
@@ -130,6 +134,7 @@ public final class HintedHandoff {
           taken -> {
             takingStock = false;
             stock = taken;
+            hasNewsToForget = true;
             if (view != stockView) {
               noteDebts();
             }
@@ -182,11 +187,12 @@ public final class HintedHandoff {
       Map<Integer, Long> ofPeer = covered.computeIfAbsent(from, _ -> new HashMap<>());
       for (Holding holding : confirmation.holdings()) {
         ofPeer.put(holding.shard(), holding.hash());
-        if (stockView == confirmation.view() && confirmation.heldIn() == stockView) {
+        boolean isInStock = stock.hashes.getOrDefault(holding.shard(), 0L) == holding.hash();
+        if (stockView == confirmation.view() && (isInStock || confirmation.heldIn() == stockView)) {
           pay(holding.shard(), from.name());
         }
+        hasNewsToForget = hasNewsToForget || (isInStock && mayForget(holding.shard(), holding.hash()));
       }
-      payCovered();
       forgetNext();
     }
   }
@@ -243,9 +249,10 @@ public final class HintedHandoff {
   }
 
   private void forgetNext() {
-    if (!forgetting && !traffic.isBusy()) {
+    if (hasNewsToForget && !forgetting && !traffic.isBusy()) {
       Map<Integer, Long> handedOver = forgettable(stock.hashes);
-      if (!handedOver.isEmpty()) {
+      hasNewsToForget = !handedOver.isEmpty();
+      if (hasNewsToForget) {
         forgetAfterReads(handedOver);
       }
     }

@@ -37,6 +37,12 @@ public final class WriteAdmission {
    */
   private static final int SHARED_PRESENCE_WINDOW = 512;
 
+  /**
+   * Where answers are slow, as after the loss of a zone, that window would take minutes over a
+   * crowd. So much may start in each beat all the same, which is 5,000 entries a second.
+   */
+  private static final int PRESENCE_A_BEAT = 1024;
+
   private static final Duration BETWEEN_CHECKS = Duration.ofMillis(50);
 
   private final Host<?> host;
@@ -53,6 +59,8 @@ public final class WriteAdmission {
   private int runningPresence;
   private int runningOthers;
   private boolean starting;
+  private long beatBeganAt;
+  private int presenceInThisBeat;
 
   /** Callers bound the number of mutations. */
   public WriteAdmission(Host<?> host, Mutator mutator) {
@@ -60,6 +68,7 @@ public final class WriteAdmission {
     this.mutator = mutator;
     check = new OnDemandTimer(host, BETWEEN_CHECKS, this::endOverdue);
     presence = new PresenceLine(host, this::startDue);
+    beatBeganAt = host.nanoTime();
   }
 
   private void countRunning(Attempt attempt, int sign) {
@@ -160,15 +169,27 @@ public final class WriteAdmission {
     while (true) {
       if (runningOthers < WINDOW && !others.isEmpty()) {
         start(others.remove());
-      } else if (runningPresence < (runningOthers > 0 ? SHARED_PRESENCE_WINDOW : WINDOW)
-          && presence.hasDue()) {
-        presence.takeDue().forEach(this::start);
+      } else if (presence.hasDue() && hasRoomForPresence()) {
+        for (Attempt attempt : presence.takeDue()) {
+          presenceInThisBeat += attempt.mutation.weight();
+          start(attempt);
+        }
         mutator.sendPresence();
       } else {
         break;
       }
     }
     starting = false;
+  }
+
+  private boolean hasRoomForPresence() {
+    long now = host.nanoTime();
+    if (now - beatBeganAt >= StateTiming.PRESENCE_BEAT.toNanos()) {
+      beatBeganAt = now;
+      presenceInThisBeat = 0;
+    }
+    boolean givesWay = runningOthers > 0 && presenceInThisBeat >= PRESENCE_A_BEAT;
+    return runningPresence < (givesWay ? SHARED_PRESENCE_WINDOW : WINDOW);
   }
 
   private void start(Attempt attempt) {

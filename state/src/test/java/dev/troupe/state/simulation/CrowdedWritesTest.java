@@ -9,6 +9,8 @@ import dev.troupe.process.WorkClass;
 import dev.troupe.state.Presence;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.Write;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +35,25 @@ class CrowdedWritesTest {
     story.await(story.on(writer).set("members", String.class).add("ada"));
 
     assertThat(crowd.stream().filter(Write::isDone).count()).isLessThan(crowd.size() / 2);
+  }
+
+  /** S2063. Each answer takes about 300 ms, and some other write is always under way. */
+  @Test
+  void norDoOtherWritesHoldItUpWhereAnswersAreSlow() {
+    var _ = story.simulation.network().delay(writer, Duration.ofMillis(150));
+    StandIns processes = writer.node().part(StandIns.class);
+    var crowd = new ArrayList<Write>();
+
+    for (int step = 0; step < 60; step++) {
+      var _ = late().add(step);
+      for (int i = 0; i < 200; i++) {
+        Presence<Integer> presence = story.on(writer).presence("online/" + i % 20, Integer.class);
+        crowd.add(presence.track(processes.spawn(_ -> {}), i));
+      }
+      story.pass(50);
+    }
+
+    assertThat(crowd.stream().filter(Write::isDone).count()).isGreaterThan(crowd.size() * 3 / 4);
   }
 
   @Test
