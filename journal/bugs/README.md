@@ -732,6 +732,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [W2060](W2060-a-slow-node-holds-up-everybodys-joins.md). One slow node leaves joins of all nodes unconfirmed
 - [W2061](W2061-an-end-waits-for-nodes-it-does-not-concern.md). A leave waits for a slow node that it does not concern
 - [W2062](W2062-the-end-of-a-warden-ends-its-node.md). An overflow of the leases' process ends its node
+- [S2063](S2063-a-crowds-presence-takes-minutes.md). After the loss of a zone, presence is minutes late
 - [R1790](R1790-a-worker-at-a-brief-lock-is-replaced.md). A worker that waits at a brief lock is replaced
 - [T1791](T1791-an-owner-stays-closed-after-a-slow-spell.md). An owner goes on refusing after a slow spell
 - [T2090](T2090-rooms-wait-minutes-for-their-keys.md). After the loss of a zone, rooms wait for minutes for their keys

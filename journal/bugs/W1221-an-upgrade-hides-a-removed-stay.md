@@ -8,7 +8,9 @@
 
 **Fix.** A converted record says that it has forgotten stays. A client from before the conversion has no cursor, so each room in which it has not reached the first known stay begins with a lost gap. The conversion also assumes a removed stay between any two known ones, and after a room's last if `b09d7e51` has never run. A cluster that only `b09d7e51` has written gets none of this.
 
-**What no fix can do.** If a user's only stay in a room ended by a removal, `3cbd999b` has kept nothing, not even the room's name. A client that does not list that room is told `stays_forgotten`, and no gap. A user of whom nothing at all was kept has no record, and is not told even that.
+**Second fix.** A user of whom nothing at all was kept has no record, so its clients were told nothing, and a room that it joined again went on beyond the hole. The doubt now belongs to the cluster: where a format before 8 has had members, every client that comes back without a cursor is served as if its user's record had forgotten stays. No clock is compared, so this does not depend on `since`. `OldChatFoldersTest` failed without it.
+
+**What no fix can do.** If a user's only stay in a room ended by a removal, `3cbd999b` has kept nothing, not even the room's name. A client that does not list that room is told `stays_forgotten`, and no gap.
 
 Nothing else can stand in for it. That build stored a user's rooms in `rooms/USER`, `members/ROOM` and `left/USER`, and a removal took its rows out of the first two and wrote nothing to the third. A room's log names only authors. So the folder is the same, but for counters that name no key, whether the user was in room A or in room B. A gap for one of them would be false in the other history, and a gap for both would tell the user of a room that it was never in. Only a signal that names no room can be right in both, which is `stays_forgotten`. That build's `docs/protocol.md` promised no posts "when others removed the user", and it was never released.
 

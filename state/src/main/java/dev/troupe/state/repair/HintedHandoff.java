@@ -191,7 +191,8 @@ public final class HintedHandoff {
         if (stockView == confirmation.view() && (isInStock || confirmation.heldIn() == stockView)) {
           pay(holding.shard(), from.name());
         }
-        hasNewsToForget = hasNewsToForget || (isInStock && mayForget(holding.shard(), holding.hash()));
+        hasNewsToForget =
+            hasNewsToForget || (isInStock && mayForget(holding.shard(), holding.hash()));
       }
       forgetNext();
     }

@@ -44,6 +44,7 @@ public final class Conversion {
   private volatile CompletableFuture<Void> converted = new CompletableFuture<>();
 
   private volatile boolean isPending;
+  private volatile boolean hasLostStays;
   private volatile @Nullable String lastFailure;
 
   /** Does nothing until {@link #start}. */
@@ -85,6 +86,14 @@ public final class Conversion {
   /** Whether this node has found memberships that are yet to be converted. */
   public boolean isPending() {
     return isPending;
+  }
+
+  /**
+   * Whether any user may have had stays of which nothing was kept, also one who had no record. It
+   * is known by {@link #whenUsable}.
+   */
+  public boolean hasLostStays() {
+    return hasLostStays;
   }
 
   Optional<String> obstacle() {
@@ -129,7 +138,10 @@ public final class Conversion {
       }
       then(
           self,
-          progress.read().thenApply(all -> all.stream().max(Progress.BY_STAGE)),
+          progress
+              .read()
+              .thenApply(all -> all.stream().max(Progress.BY_STAGE))
+              .thenCompose(this::noteLosses),
           stored -> {
             if (stored.isPresent()) {
               follow(self, stored.get());
@@ -137,6 +149,16 @@ public final class Conversion {
               lookForUsers(self);
             }
           });
+    }
+
+    private CompletableFuture<Optional<Progress>> noteLosses(Optional<Progress> stored) {
+      return earlier
+          .hasLostStays(stored.filter(it -> !it.isOfANewCluster()).isPresent())
+          .thenApply(
+              hasLost -> {
+                hasLostStays = hasLost;
+                return stored;
+              });
     }
 
     private void lookForUsers(Context<Boolean> self) {

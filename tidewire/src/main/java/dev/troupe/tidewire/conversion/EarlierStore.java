@@ -77,6 +77,18 @@ final class EarlierStore {
                     : hasRun7 ? Origin.EARLIER_THEN_8 : Origin.ONLY_8);
   }
 
+  /** Whether a format before 8 has had members here. Any one replica can tell. */
+  CompletableFuture<Boolean> hasLostStays(boolean hadUsers) {
+    return orElse(
+        state
+            .flag(LISTED)
+            .read()
+            .thenCombine(
+                state.register(LISTED_IN, String.class).read(),
+                (hasRun7, namesOf8) -> hasRun7 || (hadUsers && namesOf8.isEmpty())),
+        () -> completedFuture(false));
+  }
+
   CompletableFuture<List<String>> usersWithNotesIn(int shard) {
     return notes.ids(shard);
   }

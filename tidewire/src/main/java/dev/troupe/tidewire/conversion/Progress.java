@@ -33,6 +33,10 @@ record Progress(Stage stage, String after) {
     return new Progress(Stage.DONE, "new: " + name);
   }
 
+  boolean isOfANewCluster() {
+    return stage == Stage.DONE && !after.isEmpty();
+  }
+
   boolean areAllConverted() {
     return stage.compareTo(Stage.DROP_NOTES) >= 0;
   }

@@ -9,11 +9,13 @@ import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.tidewire.stays.EndedStay;
 import dev.troupe.tidewire.stays.Stays;
+import dev.troupe.topics.Event;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -74,7 +76,25 @@ class OldChatFoldersTest {
       assertThat(chat.parts().memberships().read("eve").join().ended())
           .hasSize(keptRemovals ? 1 : 0)
           .allMatch(EndedStay::isRemoval);
+      checkThatEveHearsOfHerLoss(nodes.getLast(), chat, keptRemovals);
     }
+  }
+
+  /** She brings no cursor, and has never seen the room from which she was removed. */
+  private static void checkThatEveHearsOfHerLoss(Node node, Chat chat, boolean canNameIt) {
+    var eve = new Person(chat, "eve", Map.of());
+    var closed = node.whenDown(eve.session());
+    eve.send(new Request.Close());
+    closed.join();
+    chat.backend().addMember("eve", "hall", PATIENCE).join();
+
+    eve.signIn(chat);
+
+    await()
+        .atMost(PATIENCE)
+        .until(() -> eve.events.stream().anyMatch(Event.Live.class::isInstance));
+    assertThat(eve.events.peek()).isInstanceOf(Event.Gap.class);
+    assertThat(eve.notices.contains(new Notice.StaysForgotten(eve.cursor))).isEqualTo(!canNameIt);
   }
 
   private static void unpack(String commit, Path into) throws IOException {

@@ -22,11 +22,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a returning client brings, and which stays of a record it is owed for that. With a cursor
  * alone, those are the ones whose ends the cursor lacks. Without one, its two maps must do.
+ *
+ * @param mayPredateRecords whether it may have been away since a format that lost stays
  */
 record Bookmark(
     Map<String, Position> positions,
     @Nullable Cursor cursor,
-    @Nullable Map<String, Position> left) {
+    @Nullable Map<String, Position> left,
+    boolean mayPredateRecords) {
   /**
    * A client remembers {@code Chat.MAX_LEFT_ROOMS} in the order in which it was told, and would be
    * told of any others at each sign-in. This leaves slack for another order.
@@ -49,15 +52,21 @@ record Bookmark(
   record Debt(List<EndedStay> stays, Map<String, Position> positions, boolean hasForgotten) {}
 
   /** Nothing if the client is new. */
-  static Optional<Bookmark> of(Client client) {
+  static Optional<Bookmark> of(Client client, boolean hasLostStays) {
     Optional<Map<String, Position>> positions = client.positions();
     Cursor cursor = client.cursor().orElse(null);
     return positions.isEmpty() && cursor == null
         ? Optional.empty()
-        : Optional.of(new Bookmark(positions.orElse(Map.of()), cursor, client.left().orElse(null)));
+        : Optional.of(
+            new Bookmark(
+                positions.orElse(Map.of()),
+                cursor,
+                client.left().orElse(null),
+                hasLostStays && cursor == null));
   }
 
-  Debt against(Stays record) {
+  Debt against(Stays stored) {
+    Stays record = mayPredateRecords ? stored.havingForgotten() : stored;
     Cursor told = cursor != null ? cursor : new Cursor(record.era(), 0, List.of());
     var places = new HashMap<>(positions);
     Map<String, List<EndedStay>> byRoom = newestFirstByRoom(record);

@@ -15,6 +15,7 @@ import dev.troupe.tidewire.chat.room.Corrections;
 import dev.troupe.tidewire.chat.room.Room;
 import dev.troupe.tidewire.conversation.Conversations;
 import dev.troupe.tidewire.conversation.ReadMarks;
+import dev.troupe.tidewire.conversion.Conversion;
 import dev.troupe.tidewire.lease.Leases;
 import dev.troupe.tidewire.membership.Memberships;
 import dev.troupe.topics.EntityTopics;
@@ -34,6 +35,7 @@ public record ChatParts(
     Corrections corrections,
     Topics<Signals.Signal> signals,
     Memberships memberships,
+    Conversion conversion,
     Enrolments enrolments,
     MemberLists memberLists,
     Forwarders forwarders,

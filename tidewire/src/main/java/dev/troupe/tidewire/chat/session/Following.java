@@ -94,7 +94,10 @@ final class Following implements Arrears.Recipient {
   void adopt(Stays latest) {
     if (copy == null) {
       signedInAt = latest.version();
-      backlog = backlogOf(Arrears.atSignIn(this, Bookmark.of(client), latest));
+      backlog =
+          backlogOf(
+              Arrears.atSignIn(
+                  this, Bookmark.of(client, chat.conversion().hasLostStays()), latest));
     } else if (latest != copy) {
       backlog().arrears.adopt(latest, this::takeFromReader);
       backlog().doubted.forEach(backlog().remainders::hurry);

@@ -234,7 +234,7 @@ final class ArrearsModel implements Arrears.Recipient {
         began < 0
             ? Optional.empty()
             : Optional.of(
-                new Bookmark(Map.copyOf(positions), cursor, cursor == null ? left : null));
+                new Bookmark(Map.copyOf(positions), cursor, cursor == null ? left : null, false));
     var fresh = Arrears.atSignIn(this, brought, copy);
     arrears = fresh;
     if (began < 0) {
