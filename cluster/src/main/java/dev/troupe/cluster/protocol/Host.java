@@ -56,7 +56,7 @@ public interface Host<M> {
 
   /**
    * Busy streams flush whenever {@link #nanoTime} is a multiple of this. So whoever gathers
-   * messages anyway should send them just before. It is 0 if there is no such beat.
+   * messages anyway should send them just before. It is 0 while most streams flush at once. Thread-safe.
    */
   default long beatNanos() {
     return 0;

@@ -13,11 +13,11 @@ public interface Rounds<T> {
   /** How long to wait before the next round. Any thread may ask. */
   Duration pause();
 
-  /**
-   * Whether there is something to do, after the pause. If not, the host may keep the thread for
-   * some milliseconds, in case of a {@link Host#wakeRounds}.
-   */
+  /** Whether there is something to do, after the pause. */
   boolean isDue();
+
+  /** If not, the host may keep the thread for so long, or until {@link Host#wakeRounds}. */
+  Duration patience();
 
   /** Runs a round, off the protocol's thread. It is empty if there is nothing to do. */
   Optional<T> run();

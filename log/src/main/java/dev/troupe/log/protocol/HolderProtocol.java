@@ -1,5 +1,6 @@
 package dev.troupe.log.protocol;
 
+import java.time.Duration;
 import dev.troupe.cluster.protocol.HedgeBudget;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Intake;
@@ -30,6 +31,9 @@ public final class HolderProtocol implements Protocol<LogMessage> {
   /** In commits. The spare must later ask three homes whether they have it, and delete it. */
   private static final int COST_OF_A_HEDGE = 10;
 
+  /** What follows from an answer waits for the beat, so a nap then delays it little. */
+  private static final long SHORTEST_BEAT_FOR_NAPS = Duration.ofMillis(5).toNanos();
+
   public final LogHolder holder;
   public final RetentionTerms retention;
   public final Intake intake;
@@ -55,6 +59,11 @@ public final class HolderProtocol implements Protocol<LogMessage> {
   /** Whether a seat wants no more records. Thread-safe. */
   void onSpace(NodeId seat, boolean isFull) {
     host.execute(() -> holder.onSpace(seat, isFull));
+  }
+
+  @Override
+  public boolean mayNap() {
+    return host.beatNanos() >= SHORTEST_BEAT_FOR_NAPS;
   }
 
   @Override

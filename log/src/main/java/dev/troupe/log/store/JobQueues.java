@@ -1,5 +1,6 @@
 package dev.troupe.log.store;
 
+import dev.troupe.log.time.BeatLead;
 import dev.troupe.log.store.Job.Result;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * together also leave the thread idle for half of the time, since they share the cores and the disk
  * with all live work.
  *
- * <p>Many small batches cost more than their commits. So a busy store gathers those for a moment.
+ * <p>Many small batches cost more than their commits. So a busy store gathers those for a moment,
+ * or {@linkplain BeatLead until their answers can leave}.
  */
 final class JobQueues {
   private static final int BATCH_JOBS = 4096;
@@ -43,6 +45,7 @@ final class JobQueues {
 
   private final List<Queue> queues = Arrays.stream(JobPriority.values()).map(Queue::new).toList();
   private final LongSupplier nanoTime;
+  private final BeatLead lead;
 
   /** Commits that have yet to join their queue. They are handed in without the lock. */
   private final ConcurrentLinkedQueue<Job<Heads, ?>> offered = new ConcurrentLinkedQueue<>();
@@ -59,7 +62,8 @@ final class JobQueues {
   /** Commits alone begin no batch before then. */
   private long gathersUntil;
 
-  JobQueues(LongSupplier nanoTime) {
+  JobQueues(LongSupplier nanoTime, LongSupplier beatNanos) {
+    lead = new BeatLead(beatNanos, 10);
     this.nanoTime = nanoTime;
     gathersUntil = pausedUntil = lastBatchAt = nanoTime.getAsLong();
     lastCommitAt = lastBatchAt - QUIET_AFTER_NANOS;
@@ -183,8 +187,20 @@ final class JobQueues {
     List<Slice> slices = ready.stream().map(queue -> sliceOf(queue, now)).toList();
     lastBatchAt = now;
     int commits = queueOf(JobPriority.COMMIT).jobs.size();
-    gathersUntil = now + Math.min(commits * GATHERING_NANOS_A_JOB, LONGEST_GATHERING_NANOS);
+    if (!lead.applies()) {
+      gathersUntil = now + Math.min(commits * GATHERING_NANOS_A_JOB, LONGEST_GATHERING_NANOS);
+    } else if (now - gathersUntil >= 0) {
+      if (commits > 0 && queueOf(JobPriority.COMMIT).jobs.element().job().since - gathersUntil < 0) {
+        lead.onBegun();
+      }
+      gathersUntil = lead.planNext(now);
+    }
     return new Offer(slices);
+  }
+
+  /** The answers to the last batch's commits are on their way. */
+  synchronized void onAnswered() {
+    lead.onEnded(nanoTime.getAsLong());
   }
 
   private Slice sliceOf(Queue queue, long now) {

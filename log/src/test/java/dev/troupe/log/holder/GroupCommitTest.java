@@ -2,6 +2,7 @@ package dev.troupe.log.holder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.troupe.cluster.protocol.Host;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -21,6 +22,7 @@ class GroupCommitTest {
 
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::at));
+  private long beat = BEAT;
   private long now = -7_654_321;
   private final GroupCommit groups = new GroupCommit(host());
 
@@ -43,6 +45,7 @@ class GroupCommitTest {
 
   @Test
   void aProcessThatSavesInSequenceNeverWaits() {
+    beat = 0; // The streams leave their beat for such senders.
     for (int save = 0; save < 100; save++) {
       long began = now += MILLI;
       commit(3, 0);
@@ -51,15 +54,17 @@ class GroupCommitTest {
   }
 
   private void commit(int seats, long nanos) {
+    var isSent = new AtomicBoolean();
     groups.add(
         () -> {
+          isSent.set(true);
           now += nanos;
           for (int seat = 0; seat < seats; seat++) {
             groups.onSent(1);
           }
           groups.onFlushed();
         });
-    while (timers.poll() instanceof Timer timer) {
+    while (!isSent.get() && timers.poll() instanceof Timer timer) {
       now = Math.max(now, timer.at());
       timer.task().run();
     }
@@ -73,7 +78,7 @@ class GroupCommitTest {
             (_, method, arguments) ->
                 switch (method.getName()) {
                   case "nanoTime" -> now;
-                  case "beatNanos" -> BEAT;
+                  case "beatNanos" -> beat;
                   case "execute" -> timers.add(new Timer(now, (Runnable) arguments[0]));
                   case "schedule" -> schedule((Duration) arguments[0], (Runnable) arguments[1]);
                   default -> throw new UnsupportedOperationException(method.getName());

@@ -20,7 +20,8 @@ class JobQueuesTest {
   private final List<JobPriority> done = new ArrayList<>();
   private final Map<JobPriority, Long> used = new EnumMap<>(JobPriority.class);
   private long now;
-  private final JobQueues queues = new JobQueues(() -> now);
+  private long beat;
+  private final JobQueues queues = new JobQueues(() -> now, () -> beat);
   private int failed;
 
   @Test
@@ -34,6 +35,25 @@ class JobQueuesTest {
     }
 
     assertThat(done.indexOf(JobPriority.MERGE)).isBetween(10_000, 15_000);
+  }
+
+  @Test
+  void whileTheStreamsKeepToABeatOneBatchEndsJustBeforeEach() {
+    beat = 5 * MILLI;
+    List<Long> endedAt = new ArrayList<>();
+    while (endedAt.size() < 1_300) {
+      add(JobPriority.COMMIT, 1, 1_500_000);
+      now += queues.gathering().toNanos();
+      runBatch();
+      queues.onAnswered();
+      endedAt.add(now);
+    }
+
+    List<Long> steady = endedAt.subList(300, 1_300);
+    assertThat(steady)
+        .filteredOn(at -> beat - Math.floorMod(at - 1, beat) <= MILLI / 5)
+        .hasSizeGreaterThan(880);
+    assertThat(steady.getLast() - steady.getFirst()).isBetween(998 * beat, 1_000 * beat);
   }
 
   @Test
