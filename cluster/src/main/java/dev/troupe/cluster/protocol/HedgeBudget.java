@@ -45,6 +45,11 @@ public final class HedgeBudget {
     return true;
   }
 
+  /** The part of the {@link #BURST} that is used up, from 0 to 1. */
+  public double usedShare() {
+    return 1 - (double) credit / (BURST * successesAHedge);
+  }
+
   /** How many hedges were sent. Thread-safe. */
   public long spent() {
     return spent;

@@ -56,7 +56,8 @@ public interface Host<M> {
 
   /**
    * Busy streams flush whenever {@link #nanoTime} is a multiple of this. So whoever gathers
-   * messages anyway should send them just before. It is 0 while most streams flush at once. Thread-safe.
+   * messages anyway should send them just before. It is 0 while most streams flush at once.
+   * Thread-safe.
    */
   default long beatNanos() {
     return 0;

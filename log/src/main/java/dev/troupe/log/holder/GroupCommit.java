@@ -1,7 +1,7 @@
 package dev.troupe.log.holder;
 
-import dev.troupe.log.time.BeatLead;
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.log.time.BeatLead;
 import dev.troupe.log.time.LogTiming;
 import java.time.Duration;
 import java.util.Queue;

@@ -1,6 +1,5 @@
 package dev.troupe.log.protocol;
 
-import java.time.Duration;
 import dev.troupe.cluster.protocol.HedgeBudget;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Intake;
@@ -17,6 +16,7 @@ import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Answers;
 import dev.troupe.log.wire.Verdict;
 import dev.troupe.process.NodeId;
+import java.time.Duration;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 

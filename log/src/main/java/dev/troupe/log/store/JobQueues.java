@@ -1,7 +1,7 @@
 package dev.troupe.log.store;
 
-import dev.troupe.log.time.BeatLead;
 import dev.troupe.log.store.Job.Result;
+import dev.troupe.log.time.BeatLead;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -190,7 +190,8 @@ final class JobQueues {
     if (!lead.applies()) {
       gathersUntil = now + Math.min(commits * GATHERING_NANOS_A_JOB, LONGEST_GATHERING_NANOS);
     } else if (now - gathersUntil >= 0) {
-      if (commits > 0 && queueOf(JobPriority.COMMIT).jobs.element().job().since - gathersUntil < 0) {
+      if (commits > 0
+          && queueOf(JobPriority.COMMIT).jobs.element().job().since - gathersUntil < 0) {
         lead.onBegun();
       }
       gathersUntil = lead.planNext(now);

@@ -65,6 +65,31 @@ class SteadyStoriesTest extends RecordsStories {
     assertThat(logs).allMatch(log -> log.tip().last() == START + 1);
   }
 
+  @Test
+  void aCommitDoesNotWaitForASeatThatKeepsEarlierOnesWaiting() {
+    start(5);
+    List<HeldLog> withIt = homedOn(cluster.machine(1), openMany(100));
+    simulation.runFor(ofSeconds(5));
+    withIt.forEach(log -> post(log, 1, 1));
+    long usual = nanosToCommit(withIt.get(0));
+
+    cluster.machine(1).hangDisk(ofMillis(400));
+    long first = nanosToCommit(withIt.get(1));
+    long second = nanosToCommit(withIt.get(2));
+
+    assertThat(first).isGreaterThan(usual + LogTiming.SOONEST_HEDGE.toNanos());
+    assertThat(second).isLessThan(usual + LogTiming.SOONEST_HEDGE.toNanos());
+  }
+
+  private long nanosToCommit(HeldLog log) {
+    long began = simulation.now();
+    long offset = append(log, 10);
+    while (log.tip().last() < offset) {
+      simulation.runFor(ofMillis(1));
+    }
+    return simulation.now() - began;
+  }
+
   /** D2000. */
   @Test
   void commitsWaitOnlyOnceForAZoneThatFallsSilent() {
