@@ -126,7 +126,7 @@ final class Clerk implements Behavior<ClerkMessage> {
         admitJoins();
       }
       case Errand errand -> accept(errand);
-      case ClerkMessage.Expect(var user) -> expect(user);
+      case ClerkMessage.Expect(var user, var reply) -> reply.send(expect(user));
       case ClerkMessage.Resume _ -> {} // Each run takes up the note as it starts.
       case Due.LOOK -> look();
     }
@@ -177,12 +177,15 @@ final class Clerk implements Behavior<ClerkMessage> {
     }
   }
 
-  private void expect(String user) {
-    if (joins.isEmpty() && accounts.size() < MOST_AHEAD && !accounts.containsKey(user)) {
-      Account account = account(user);
-      account.beginPassAhead();
-      beginPass(account);
+  /** Returns whether it has begun a pass. */
+  private boolean expect(String user) {
+    if (!joins.isEmpty() || accounts.size() >= MOST_AHEAD || accounts.containsKey(user)) {
+      return false;
     }
+    Account account = account(user);
+    account.beginPassAhead();
+    beginPass(account);
+    return true;
   }
 
   /** Joins are refused first and removals last, so that clients cannot keep a removal out. */

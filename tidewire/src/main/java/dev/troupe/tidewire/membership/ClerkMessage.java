@@ -30,7 +30,7 @@ sealed interface ClerkMessage {
   record DropSpares(String user, Pid<Boolean> reply) implements Errand {}
 
   /** See {@link Memberships#expect}. */
-  record Expect(String user) implements ClerkMessage {}
+  record Expect(String user, Pid<Boolean> reply) implements ClerkMessage {}
 
   /** The reminder that starts a clerk whose note has outlived it. */
   @TypeName("tidewire.ResumeClerk")

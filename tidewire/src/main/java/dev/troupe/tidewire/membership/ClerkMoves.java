@@ -29,6 +29,7 @@ final class ClerkMoves {
   private static final Logger LOG = LoggerFactory.getLogger(ClerkMoves.class);
   private static final long SLOW = Duration.ofMillis(100).toNanos();
   private static final long BETWEEN_RACES = Duration.ofMillis(500).toNanos();
+  private static final long FORGOTTEN = Duration.ofSeconds(15).toNanos();
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   /** A race is lost by a read that is slow, and takes so many times as long as the other's. */
@@ -79,6 +80,7 @@ final class ClerkMoves {
         || !Reachability.absentFrom(node).isEmpty()) {
       return CompletableFuture.completedFuture(false);
     }
+    behind = now - racedAt > FORGOTTEN ? 0 : behind;
     racedAt = now;
     String other = others.get(ThreadLocalRandom.current().nextInt(others.size())).name();
     return node.cluster()

@@ -44,6 +44,7 @@ public final class Memberships {
   /** Few enough for a crowd to fill their batches. Their notes are stored, so this is fixed. */
   static final int CLERKS = 64;
 
+  private static final Duration TO_ANNOUNCE = Duration.ofSeconds(1);
   private static final Duration TO_SETTLE = Duration.ofSeconds(4);
   private static final Duration TO_REPAIR = Duration.ofSeconds(10);
 
@@ -141,7 +142,8 @@ public final class Memberships {
    */
   public void expect(String user) {
     if (isUsable()) {
-      clerk(user).send(new ClerkMessage.Expect(user));
+      // A plain send would hold its caller back, or throw, while the clerk is out of reach.
+      var _ = clerk(user).<Boolean>ask(reply -> new ClerkMessage.Expect(user, reply), TO_ANNOUNCE);
     }
   }
 

@@ -69,7 +69,8 @@ class ClerkScenarioTest {
         read(world, users.get(random.nextInt(users.size())));
       }
       if (seed % 3 == 0) {
-        var expect = new ClerkMessage.Expect(users.get(random.nextInt(users.size())));
+        var expect =
+            new ClerkMessage.Expect(users.get(random.nextInt(users.size())), World.pid(_ -> {}));
         world.agenda.send(() -> world.deliver(expect));
       }
       if (withFloods && turn % 20 == 10) {

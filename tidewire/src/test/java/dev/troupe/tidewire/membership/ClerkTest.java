@@ -135,7 +135,7 @@ class ClerkTest {
 
   @Test
   void aChangeThatWasExpectedNeedsOnlyItsCommit() {
-    world.deliver(new ClerkMessage.Expect("ada"));
+    world.deliver(new ClerkMessage.Expect("ada", World.pid(_ -> {})));
     world.run(A_WHILE);
     int saves = world.saves;
 
@@ -152,7 +152,7 @@ class ClerkTest {
     Done joined = (Done) await(join("ada", "hall"));
     world.run(A_WHILE);
 
-    world.deliver(new ClerkMessage.Expect("ada"));
+    world.deliver(new ClerkMessage.Expect("ada", World.pid(_ -> {})));
     world.run(Clerk.LINGER.multipliedBy(2));
 
     assertThat(ada.replicas.chosen().asBase()).isEqualTo(joined.touched());
