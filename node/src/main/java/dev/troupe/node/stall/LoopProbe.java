@@ -16,12 +16,15 @@ final class LoopProbe {
   private final Loop loop;
   private volatile @Nullable WatchedThread watchedThread;
   private volatile boolean asked;
+  private volatile long askedAt;
+  private volatile long lastDelay;
 
   // The watching thread only.
   private long steps;
   private int stillLooks;
   private long stillSince;
   private long cpuBefore;
+  private @Nullable Favour favour;
 
   LoopProbe(Loop loop) {
     this.loop = loop;
@@ -32,15 +35,39 @@ final class LoopProbe {
     WatchedThread known = watchedThread;
     if (loop.thread().get() instanceof LoopThread present
         && (known == null || !known.is(present))) {
+      endFavour();
       watchedThread = WatchedThread.of(present);
       restart(now);
-    } else if (known == null || !asked || loop.steps().getAsLong() != steps) {
+      return Optional.empty();
+    }
+    if (known != null) {
+      reviewFavour(known);
+    }
+    if (known == null || !asked || loop.steps().getAsLong() != steps) {
       restart(now);
     } else if (++stillLooks == STILL_LOOKS && known.isAlive()) {
       var cpu = Duration.ofNanos(known.cpuNanos() - cpuBefore);
       return Optional.of(known.diagnose(Duration.ofNanos(now - stillSince), cpu));
     }
     return Optional.empty();
+  }
+
+  private void reviewFavour(WatchedThread known) {
+    if (known.hasOwnShare()) {
+      long now = System.nanoTime();
+      if (favour == null) {
+        favour = new Favour(known::setLargeShare, now, known.waitedNanos());
+      } else {
+        favour.look(now, known.waitedNanos(), asked ? now - askedAt : lastDelay);
+      }
+    }
+  }
+
+  private void endFavour() {
+    if (favour != null) {
+      favour.end();
+      favour = null;
+    }
   }
 
   /** Says what is wrong, if the thread is dead or has stood still for {@code mostLooks} looks. */
@@ -62,6 +89,7 @@ final class LoopProbe {
     stillSince = now;
     cpuBefore = known == null ? 0 : known.cpuNanos();
     if (!asked) {
+      askedAt = System.nanoTime();
       asked = true;
       loop.tasks().execute(this::answer);
     }
@@ -71,6 +99,7 @@ final class LoopProbe {
     if (watchedThread == null) {
       watchedThread = WatchedThread.ofCaller();
     }
+    lastDelay = System.nanoTime() - askedAt;
     asked = false;
   }
 }

@@ -3,6 +3,7 @@ package dev.troupe.node.stall;
 import static java.util.stream.Collectors.joining;
 
 import dev.troupe.process.schedule.LoopThread;
+import dev.troupe.process.schedule.ThreadPriorities;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
@@ -55,9 +56,28 @@ final class WatchedThread {
   }
 
   long cpuNanos() {
-    return thread.isVirtual()
-        ? kernelsRecord("schedstat").map(line -> Long.parseLong(line.split(" ", 2)[0])).orElse(0L)
-        : THREADS.getThreadCpuTime(thread.threadId());
+    return thread.isVirtual() ? schedulersCount(0) : THREADS.getThreadCpuTime(thread.threadId());
+  }
+
+  /** How long it has ever been ready to run but without a core. */
+  long waitedNanos() {
+    return schedulersCount(1);
+  }
+
+  /** A carrier's share of the cores is that of whatever it runs next. */
+  boolean hasOwnShare() {
+    return !thread.isVirtual() && kernelsRecords != null;
+  }
+
+  /** The kernel may give the id of a thread that has ended to another process. */
+  void setLargeShare(boolean isLarge) {
+    if (kernelsRecords != null && thread.isAlive()) {
+      ThreadPriorities.favour(Integer.parseInt(kernelsRecords.getFileName().toString()), isLarge);
+    }
+  }
+
+  private long schedulersCount(int field) {
+    return kernelsRecord("schedstat").map(it -> Long.parseLong(it.split(" ", 3)[field])).orElse(0L);
   }
 
   /** For a thread that has used {@code cpu} in a time without progress. */

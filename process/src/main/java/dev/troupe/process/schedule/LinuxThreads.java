@@ -39,6 +39,9 @@ final class LinuxThreads {
   private static final MethodHandle GET_NICENESS = link("getpriority", JAVA_INT, JAVA_INT);
   private static final MethodHandle SET_NICENESS =
       link("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
+  private static final MethodHandle GET_POLICY = link("sched_getscheduler", JAVA_INT);
+  private static final MethodHandle SET_POLICY =
+      link("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);
   private static final MethodHandle SYSTEM_CALL =
       link("syscall", JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG);
 
@@ -48,6 +51,7 @@ final class LinuxThreads {
   private static final int ATTRIBUTES_BYTES = 48;
   private static final long NOT_INHERITED = 1;
   private static final int BY_ID = 0;
+  private static final int RESET_ON_FORK = 0x40000000;
 
   private final MemorySegment buffer = Arena.ofAuto().allocate(MASK_BYTES, Long.BYTES);
 
@@ -72,6 +76,16 @@ final class LinuxThreads {
   static void setNiceness(int id, int niceness) {
     try {
       var _ = (int) SET_NICENESS.invokeExact(BY_ID, id, niceness);
+    } catch (Throwable thrown) {
+      throw unchecked(thrown);
+    }
+  }
+
+  /** Threads that it starts from now on do not inherit a negative niceness. */
+  static void passNoFavourOn(int id) {
+    try (var arena = Arena.ofConfined()) {
+      int policy = (int) GET_POLICY.invokeExact(id);
+      var _ = (int) SET_POLICY.invokeExact(id, policy | RESET_ON_FORK, arena.allocate(JAVA_INT));
     } catch (Throwable thrown) {
       throw unchecked(thrown);
     }

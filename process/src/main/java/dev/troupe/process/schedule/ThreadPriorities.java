@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
  * Tells Linux which threads should get a core first. After a fault about a dozen want one, and the
  * network's thread, which most messages pass, would wait twice as long as it runs.
  *
- * <p>It needs no privilege. On other systems, and without native access, it does nothing. Nor does
+ * <p>Most of it needs no privilege. On other systems, and without native access, it does nothing. Nor does
  * it on a single core, which is never idle in a recovery: the compiler would starve.
  */
 public final class ThreadPriorities {
@@ -25,6 +25,9 @@ public final class ThreadPriorities {
 
   /** Such a thread gets little more than the time in which a core would be idle. */
   private static final int NICEST = 19;
+
+  /** This gives three times an ordinary thread's share. */
+  private static final int FAVOUR = 5;
 
   /** Until then a node may be behind for want of compiled code. */
   private static final long COLD_FOR_NANOS = 30_000_000_000L;
@@ -78,6 +81,19 @@ public final class ThreadPriorities {
             }
           });
     }
+  }
+
+  /**
+   * Gives the thread of that kernel id a larger share of the cores than the caller has, or the same
+   * again. It takes {@code CAP_SYS_NICE}, and does nothing without.
+   */
+  public static void favour(int id, boolean isFavoured) {
+    ifSupported(
+        () -> {
+          int ordinary = LinuxThreads.niceness(LinuxThreads.idOfCaller());
+          LinuxThreads.passNoFavourOn(id);
+          LinuxThreads.setNiceness(id, isFavoured ? ordinary - FAVOUR : ordinary);
+        });
   }
 
   private static List<Integer> idsOf(String namePattern) {
