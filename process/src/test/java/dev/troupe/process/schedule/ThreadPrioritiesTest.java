@@ -49,15 +49,15 @@ class ThreadPrioritiesTest {
       int before = LinuxThreads.niceness(self);
       long warm = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
       ThreadPriorities.lowerCompilers();
-      step(true, System.nanoTime(), before + 1);
-      step(true, warm, before + 1);
-      step(false, warm, before + 1);
+      step(true, System.nanoTime());
+      step(true, warm);
+      step(false, warm);
       LinuxThreads.setNiceness(self, before + 1);
       LinuxThreads.setNiceness(self, before);
       System.out.println(LinuxThreads.niceness(self) == before ? "privileged" : "unprivileged");
     }
 
-    private static void step(boolean isAside, long now, int usual) {
+    private static void step(boolean isAside, long now) {
       ThreadPriorities.setCompilersAside(isAside, now);
       var threads = new LinuxThreads();
       int first =
@@ -65,7 +65,7 @@ class ThreadPrioritiesTest {
               .filter(id -> threads.name(id).startsWith("C2"))
               .min(Integer::compare)
               .orElseThrow();
-      System.out.println(LinuxThreads.niceness(first) == usual ? "usual" : "aside");
+      System.out.println(LinuxThreads.policy(first) == LinuxThreads.IDLE ? "aside" : "usual");
     }
   }
 
