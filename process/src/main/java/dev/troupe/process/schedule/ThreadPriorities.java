@@ -11,8 +11,8 @@ import org.slf4j.LoggerFactory;
  * Tells Linux which threads should get a core first. After a fault about a dozen want one, and the
  * network's thread, which most messages pass, would wait twice as long as it runs.
  *
- * <p>Most of it needs no privilege. On other systems, and without native access, it does nothing. Nor does
- * it on a single core, which is never idle in a recovery: the compiler would starve.
+ * <p>Most of it needs no privilege. On other systems, and without native access, it does nothing.
+ * Nor does it on a single core, which is never idle in a recovery: the compiler would starve.
  */
 public final class ThreadPriorities {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPriorities.class);
