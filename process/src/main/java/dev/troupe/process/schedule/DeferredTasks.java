@@ -40,7 +40,6 @@ final class DeferredTasks {
   private final Waves signals = new Waves();
   private final Waves recovery = new Waves();
   private final int firstSlot;
-  private final Rush rush = new Rush(System.nanoTime());
 
   // The watchdog writes these five.
   private long backlogSeenAt = System.nanoTime() - BETWEEN_CROWDS_NANOS;
@@ -67,15 +66,14 @@ final class DeferredTasks {
 
   /** Whether so many wait that the node is in a recovery, and short of CPU. */
   boolean hasBacklog() {
-    return signals.size() + recovery.size() >= BACKLOG;
+    return signals.size.sum() + recovery.size.sum() >= BACKLOG;
   }
 
-  /** For the watchdog, in each tick. Returns whether a {@link Rush} has just begun. */
+  /** For the watchdog, in each tick. Returns whether a crowd waits, and is not yet starved. */
   boolean onLook(long now) {
     boolean goesOn = now - backlogSeenAt < BETWEEN_BACKLOGS_NANOS;
     boolean isOfOneCrowd = now - backlogSeenAt < BETWEEN_CROWDS_NANOS;
-    boolean hasBacklog = hasBacklog();
-    if (hasBacklog) {
+    if (hasBacklog()) {
       crowdBegan = isOfOneCrowd ? crowdBegan : now;
       backlogBegan = goesOn ? backlogBegan : now;
       backlogSeenAt = now;
@@ -86,7 +84,7 @@ final class DeferredTasks {
     if (isPressing != (isStarved || (goesOn && now - backlogBegan > PRESSING_AFTER_NANOS))) {
       isPressing = !isPressing;
     }
-    return rush.onLook(now, signals.added.sum() + recovery.added.sum(), hasBacklog);
+    return isOfOneCrowd && !isStarved;
   }
 
   /** How many times as long as live work these tasks get, on a slot that takes them. */
@@ -137,8 +135,7 @@ final class DeferredTasks {
     private static final long PRECISION_NANOS = 1_000_000;
 
     private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
-    private final LongAdder added = new LongAdder();
-    private final LongAdder taken = new LongAdder();
+    private final LongAdder size = new LongAdder();
     private volatile long waveBegan = System.nanoTime();
     private volatile long lastTask = waveBegan;
 
@@ -148,14 +145,14 @@ final class DeferredTasks {
         waveBegan = now;
       }
       noteTaskAt(now);
-      added.increment();
+      size.increment();
       tasks.add(task);
     }
 
     @Nullable Task poll() {
       Task task = tasks.poll();
       if (task != null) {
-        taken.increment();
+        size.decrement();
         noteTaskAt(System.nanoTime());
       }
       return task;
@@ -163,12 +160,6 @@ final class DeferredTasks {
 
     boolean isEmpty() {
       return tasks.isEmpty();
-    }
-
-    /** It may be too low while tasks come and go. */
-    long size() {
-      long before = added.sum();
-      return before - taken.sum();
     }
 
     boolean isOverdue() {

@@ -68,8 +68,7 @@ public final class ThreadPriorities {
    * compiles in the first seconds of a recovery is ready too late to pay for itself. It takes
    * {@code CAP_SYS_NICE}, without which this could not be undone, and so does nothing.
    *
-   * <p>A niceness would not do: Linux would still wake the other threads beside each other, and
-   * leave the compiler a core to itself.
+   * <p>With only a niceness, Linux would not count its core as idle when another thread wakes.
    */
   static void setCompilersAside(boolean isAside, long now) {
     if (usual instanceof Usual(int policy, long since) && now - since >= COLD_FOR_NANOS) {
