@@ -2,7 +2,7 @@
 
 **Found by** the logs and queues of a run on thirty machines, in calm.
 
-**How it showed.** Of 460 logged changes without an answer, 304 waited for six of the 64 clerks. On the six slowest nodes a read of a record took 170 to 375 ms on average, and elsewhere 55. One of them had 362 joins waiting in line. A crowd's set-up went at the pace of three nodes.
+**How it showed.** Of 460 logged changes without an answer, 304 waited for six of the 64 clerks. On the six slowest nodes a read of a record took 140 to 375 ms on average, and on most others 55 to 70. One of them had 362 joins waiting in line. A crowd's set-up went at the pace of three nodes.
 
 **Cause.** A change takes four or five rounds from its clerk's node, and a clerk stayed where it was unless its node gave up all its entities. `JoinLine` also took the slowness for a crowd of its own making, and let in only 12 joins at once. That is fewer than a clerk's ordinary flow once a join takes 0.6 s.
 
