@@ -743,6 +743,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [W1854](W1854-a-held-erasure-takes-later-posts.md). An erasure that a proxy has held takes later posts
 - [W1855](W1855-a-stranger-stays-by-trickling.md). A stranger stays for 85 minutes by trickling
 - [W2150](W2150-an-erasure-behind-a-balancer-never-ends.md). An erasure behind a balancer never ends
+- [D2151](D2151-a-crowd-of-huge-pages-ends-a-stream.md). A crowd that reads huge messages ends a stream (*open*)
 - [T1850](T1850-listing-topics-throws-before-the-logs-are-in-use.md). Listing a shard's topics throws before the logs are in use
 - [D1940](D1940-an-erased-text-stays-where-its-run-was-cut.md). An erased text stays where its run was before it was cut
 - [D2000](D2000-commits-wait-again-and-again-for-a-silent-zone.md). Commits wait again and again for a silent zone

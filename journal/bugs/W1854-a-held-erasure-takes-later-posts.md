@@ -17,4 +17,4 @@
 
 **Cost.** One more round trip. An erasure now goes on without its caller, until its entity has been idle for ten minutes.
 
-**Test.** `LateErasureTest`. `anErasureThatAProxyHasHeldSparesLaterPosts` was marked, and now covers all four erasures, with and without a tag. `soDoesADelayedStepOfAnEarlierRun` holds up each step in turn, and fails with the planted `erasure-out-of-turn`.
+**Test.** `LateErasureTest`. `anErasureThatAProxyHasHeldSparesLaterPosts` was marked, and now covers all four erasures, with and without a tag. `soDoesADelayedStepOfAnEarlierRun` holds up each step in turn, and fails with the planted `erasure-out-of-turn`. On real nodes, `conversations/late-erasure` pauses, cuts off and kills the node of a run. Without the entity's vouching, it lost all 150 later posts after the pause and after the cut.
