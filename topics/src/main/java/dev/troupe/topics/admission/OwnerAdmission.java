@@ -1,5 +1,6 @@
 package dev.troupe.topics.admission;
 
+import dev.troupe.process.index.KeyedHash;
 import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.submit.RetryAdvice;
@@ -19,12 +20,16 @@ import org.jspecify.annotations.Nullable;
  * second that this falls short of being late. So a short pause refuses nothing, and neither do slow
  * replicas of other topics. Once all commits have been late, it opens only gradually as some are
  * quick again, or when nothing has been refused for a second.
+ *
+ * <p>That window is far too wide for one slow replica that a few of the topics need. So a topic
+ * whose replicas are late gets an ever smaller part of its requests in, and none after a second.
  */
 public final class OwnerAdmission {
   /** So much is always admitted. A node that has so little in flight is not late because of it. */
   static final long LEAST_BYTES = 64 << 10;
 
   private static final long LATE = Duration.ofMillis(600).toNanos();
+  private static final long HOPELESS = Duration.ofSeconds(1).toNanos();
   private static final long IN_TIME = Duration.ofMillis(200).toNanos();
   private static final double DOUBLES_EVERY = Duration.ofMillis(100).toNanos();
   private static final Duration IN_FLIGHT_FOR = Duration.ofMillis(500);
@@ -35,6 +40,7 @@ public final class OwnerAdmission {
   private static final int FADES_IN = 4;
 
   private final AtomicLong inFlight = new AtomicLong();
+  private final AtomicLong draws = new AtomicLong();
   private final BriefLock lock = new BriefLock();
   private final RetryAdvice retries;
 
@@ -89,7 +95,7 @@ public final class OwnerAdmission {
   public Receipt.@Nullable Overloaded refusal(long replicasWait, long now) {
     long own = ownWait(now);
     long wait = Math.max(own, replicasWait);
-    if (wait < IN_TIME || inFlight.get() <= window(wait)) {
+    if (wait < IN_TIME || (inFlight.get() <= window(wait) && !isThinnedOut(replicasWait))) {
       retries.onAdmitted(now);
       return null;
     }
@@ -103,6 +109,14 @@ public final class OwnerAdmission {
   /** For a refusal: whether all topics are slow, and this one not much slower than the quickest. */
   public boolean isFull(long replicasWait, long now) {
     return ownWait(now) >= Math.max(IN_TIME, replicasWait / 2);
+  }
+
+  private boolean isThinnedOut(long replicasWait) {
+    if (replicasWait <= LATE || inFlight.get() <= LEAST_BYTES) {
+      return false;
+    }
+    double evenlySpread = (draws.addAndGet(KeyedHash.GOLDEN_RATIO) >>> 11) * 0x1p-53;
+    return evenlySpread * (HOPELESS - LATE) < replicasWait - LATE;
   }
 
   private long ownWait(long now) {

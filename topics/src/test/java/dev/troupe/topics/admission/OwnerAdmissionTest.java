@@ -3,6 +3,7 @@ package dev.troupe.topics.admission;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,6 +66,28 @@ class OwnerAdmissionTest {
     var _ = refusedIn(5000, 0, open);
 
     assertThat(refusedIn(5000, 0, open)).isZero();
+  }
+
+  /** T2094. A tenth of the requests need a replica that takes only a quarter of them. */
+  @Test
+  void oneSlowReplicaStaysBusyAndItsCommitsEndLongBeforeTheyAreGivenUp() {
+    var queue = new ArrayDeque<Long>();
+    long longestWait = 0;
+    int stored = 0;
+    for (int step = 0; step < 6000; step++) {
+      store(9, 5);
+      if (offer(queue.isEmpty() ? 0 : (int) ((now - queue.element()) / MILLISECOND))) {
+        queue.add(now);
+      }
+      if (step % 4 == 0 && queue.poll() instanceof Long began) {
+        admission.onStored(BYTES, now - began, now);
+        longestWait = Math.max(longestWait, now - began);
+        stored++;
+      }
+    }
+
+    assertThat(stored).isGreaterThan(1400);
+    assertThat(longestWait / MILLISECOND).isLessThan(3500);
   }
 
   private record Commit(long beganAt, long endsAt) {}
