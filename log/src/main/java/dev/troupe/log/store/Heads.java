@@ -93,8 +93,9 @@ public final class Heads {
 
   private SeatEntry load(int shard, Bytes name) {
     ShardHeads heads = memory.of(shard);
+    long unseenWrites = heads.unseenWrites();
     LogSlot slot = heads.surelyLacks(name) ? new LogSlot(shard, name, null) : stored(shard, name);
-    heads.load(name, EntryOutline.of(slot.entry), Blocks.mayComeToLack(slot));
+    heads.load(slot, unseenWrites);
     return slot.entry;
   }
 

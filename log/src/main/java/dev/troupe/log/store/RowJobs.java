@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -61,6 +62,7 @@ public final class RowJobs {
   private final RowSyncs syncs;
   private final JournalChores chores;
   private final List<Stripe> stripes;
+  private volatile BooleanSupplier areCoresFull = () -> false;
   private long lastCommitAt;
   private long stageOfLastLook = -1;
 
@@ -73,6 +75,11 @@ public final class RowJobs {
     chores = new JournalChores(host, threads);
     stripes = IntStream.range(0, STRIPES).mapToObj(Stripe::new).toList();
     lastCommitAt = host.nanoTime() - QUIET_AFTER_NANOS;
+  }
+
+  /** Repairs give way while that says that live work waits for cores. Thread-safe. */
+  public void giveWayWhile(BooleanSupplier areCoresFull) {
+    this.areCoresFull = areCoresFull;
   }
 
   /** The job may use only that shard. One that has failed may yet take effect. */
@@ -197,7 +204,8 @@ public final class RowJobs {
 
   private final class Stripe {
     private final int number;
-    private final StripeQueues queues = new StripeQueues(host::nanoTime);
+    private final StripeQueues queues =
+        new StripeQueues(host::nanoTime, () -> areCoresFull.getAsBoolean());
     private final SealingPace pace = new SealingPace();
     private boolean isRunning;
     private boolean isDue;

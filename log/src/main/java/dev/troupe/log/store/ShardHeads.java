@@ -104,6 +104,7 @@ final class ShardHeads {
   private volatile long oldestNumber = Changes.NO_NUMBER;
   private volatile long oldestAt;
   private volatile long heldBytes;
+  private volatile long unseenWrites;
   private long unsealedWeight;
   private volatile @Nullable NameFilter filter;
 
@@ -167,11 +168,26 @@ final class ShardHeads {
         name, promiseOf(row), new Version(ballot, table.get(row, Field.VERSION_NUMBER)));
   }
 
-  /** Gives a row to a name that has none, by what the disk has. */
-  synchronized void load(Bytes name, EntryOutline stored, boolean mayLack) {
-    int row = addRow(name);
-    describe(row, stored);
-    table.set(row, Field.DOUBTED, mayLack ? FROM_THE_START : NOWHERE);
+  /** It rises whenever the disk has been given another row of a name that has none here. */
+  long unseenWrites() {
+    return unseenWrites;
+  }
+
+  /**
+   * Gives a row to a name that has none, by what the disk has. It keeps a copy of that, since a
+   * name is seldom loaded without being read or sealed soon after.
+   *
+   * @param unseenBefore the {@link #unseenWrites} from before the disk was read
+   */
+  synchronized void load(LogSlot stored, long unseenBefore) {
+    int row = addRow(stored.name);
+    describe(row, EntryOutline.of(stored.entry));
+    boolean mayBeOld = unseenWrites != unseenBefore;
+    table.set(
+        row, Field.DOUBTED, mayBeOld || Blocks.mayComeToLack(stored) ? FROM_THE_START : NOWHERE);
+    if (!mayBeOld && stored.row instanceof byte[] bytes) {
+      table.set(row, Field.COPY, copies.add(bytes, 2 * reservedRoom));
+    }
   }
 
   /**
@@ -369,6 +385,7 @@ final class ShardHeads {
       Bytes name, long place, byte @Nullable [] stored, byte @Nullable [] recent) {
     int row = table.find(name);
     if (row == ABSENT) {
+      unseenWrites = unseenWrites + 1;
       return;
     }
     removeCopies(row);

@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -18,7 +19,8 @@ import java.util.function.LongSupplier;
  *
  * <p>A batch takes a slice of time from each queue, so reads get at least half of a full stripe.
  * While commits come, merges and repairs together take no more than {@linkplain #REST a part} of
- * its time, since they share the cores and the disk with all live work.
+ * its time, since they share the cores and the disk with all live work. Repairs take a smaller part
+ * while that is short of cores, since no vote waits for them.
  */
 final class StripeQueues {
   /** In place of the shard of a job that concerns all of its stripe. */
@@ -31,6 +33,9 @@ final class StripeQueues {
   /** Merges and repairs may run for one part of so many. */
   private static final int REST = 4;
 
+  /** The same for repairs alone, while live work waits for cores. */
+  private static final int REST_ON_FULL_CORES = 16;
+
   /** They may save up their part for so long. */
   private static final long LONGEST_CREDIT_NANOS = Duration.ofMillis(50).toNanos();
 
@@ -41,19 +46,24 @@ final class StripeQueues {
 
   record Done(int shard, JobPriority priority, Job.Result result) {}
 
-  /** What a batch has run, and how long its merges and repairs took. */
-  record Ran(List<Done> jobs, long backgroundNanos) {}
+  /** What a batch has run, and how long its merges and its repairs took. */
+  record Ran(List<Done> jobs, long mergeNanos, long repairNanos) {}
 
   private final LongSupplier nanoTime;
+  private final BooleanSupplier areCoresFull;
   private final Map<JobPriority, Deque<Queued>> queues = new EnumMap<>(JobPriority.class);
   private final Map<JobPriority, QueueGauge> gauges = new EnumMap<>(JobPriority.class);
 
   /** Merges and repairs have used their part until then. */
   private long pausedUntil;
 
-  StripeQueues(LongSupplier nanoTime) {
+  /** The same for the smaller part. */
+  private long repairsPausedUntil;
+
+  StripeQueues(LongSupplier nanoTime, BooleanSupplier areCoresFull) {
+    this.areCoresFull = areCoresFull;
     this.nanoTime = nanoTime;
-    pausedUntil = nanoTime.getAsLong();
+    pausedUntil = repairsPausedUntil = nanoTime.getAsLong();
     for (JobPriority priority : JobPriority.values()) {
       queues.put(priority, new ArrayDeque<>());
       gauges.put(priority, new QueueGauge());
@@ -86,23 +96,37 @@ final class StripeQueues {
 
   /** How long merges and repairs have yet to wait. */
   Duration pause() {
-    return Duration.ofNanos(Math.max(0, pausedUntil - nanoTime.getAsLong()));
+    JobPriority next =
+        queueOf(JobPriority.MERGE).isEmpty() ? JobPriority.REPAIR : JobPriority.MERGE;
+    return Duration.ofNanos(Math.max(0, pauseOf(next, nanoTime.getAsLong())));
+  }
+
+  private long pauseOf(JobPriority priority, long now) {
+    return switch (priority) {
+      case COMMIT, READ -> 0;
+      case MERGE -> pausedUntil - now;
+      case REPAIR -> Math.max(pausedUntil - now, repairsPausedUntil - now);
+    };
   }
 
   /** The jobs that may run now, by priority. They stay here until {@link #onRun}. */
   List<List<Queued>> nextOffer(boolean doCommitsCome) {
     long now = nanoTime.getAsLong();
-    if (!doCommitsCome || now - pausedUntil > LONGEST_CREDIT_NANOS) {
-      pausedUntil = doCommitsCome ? now - LONGEST_CREDIT_NANOS : now;
-    }
+    pausedUntil = doCommitsCome ? withoutOldCredit(pausedUntil, now) : now;
+    repairsPausedUntil = doCommitsCome ? withoutOldCredit(repairsPausedUntil, now) : now;
+
     List<List<Queued>> offer = new ArrayList<>();
     for (JobPriority priority : PRIORITIES) {
       Deque<Queued> queue = queueOf(priority);
-      if (!queue.isEmpty() && (priority == JobPriority.READ || now - pausedUntil >= 0)) {
+      if (!queue.isEmpty() && pauseOf(priority, now) <= 0) {
         offer.add(queue.stream().limit(JOBS_A_SLICE).toList());
       }
     }
     return offer;
+  }
+
+  private static long withoutOldCredit(long until, long now) {
+    return now - Math.min(now - until, LONGEST_CREDIT_NANOS);
   }
 
   /**
@@ -117,7 +141,8 @@ final class StripeQueues {
   /** On the stripe's thread. */
   Ran run(List<List<Queued>> offer, Entries entries, long sliceNanos) {
     List<Done> done = new ArrayList<>();
-    long backgroundNanos = 0;
+    long mergeNanos = 0;
+    long repairNanos = 0;
     for (List<Queued> slice : offer) {
       boolean isRead = slice.getFirst().priority() == JobPriority.READ;
       long enough = isRead ? 2 * sliceNanos : Math.max(SHORTEST_SLICE_NANOS, sliceNanos / 2);
@@ -130,16 +155,20 @@ final class StripeQueues {
         long least = entries.leastNanos() - before + (i + 1) * Job.LEAST_NANOS;
         used = Math.max(nanoTime.getAsLong() - began, least);
       }
-      backgroundNanos += isRead ? 0 : used;
+      mergeNanos += slice.getFirst().priority() == JobPriority.MERGE ? used : 0;
+      repairNanos += slice.getFirst().priority() == JobPriority.REPAIR ? used : 0;
     }
-    return new Ran(done, backgroundNanos);
+    return new Ran(done, mergeNanos, repairNanos);
   }
 
   /** Takes the jobs that have run off their queues. */
   void onRun(Ran ran) {
     ran.jobs().forEach(it -> queueOf(it.priority()).remove());
     PRIORITIES.forEach(this::publish);
-    pausedUntil += REST * ran.backgroundNanos();
+    pausedUntil += REST * (ran.mergeNanos() + ran.repairNanos());
+    if (ran.repairNanos() > 0 && areCoresFull.getAsBoolean()) {
+      repairsPausedUntil += REST_ON_FULL_CORES * ran.repairNanos();
+    }
   }
 
   void failAll() {

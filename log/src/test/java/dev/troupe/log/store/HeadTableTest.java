@@ -13,10 +13,12 @@ import dev.troupe.log.wire.Reminder;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.MemoryStorage;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Which names have a row in memory. A commit to one of those reads nothing from the disk. */
@@ -170,6 +172,60 @@ class HeadTableTest {
     assertThat(List.of(heads.get(0, name), store.syncedHeads().get(0, name), entries.get(0, name)))
         .containsOnly(expired)
         .doesNotContain(entry(name, 1));
+  }
+
+  @Test
+  void aRowThatTheWriterHasLoadedIsNotReadAgain() {
+    Bytes name = name("room");
+    heads.put(0, entry(name, 1));
+    heads.commit();
+    store.sealAll();
+    OpenStore restarted = restart(disk);
+    var _ = restarted.heads().digestOf(0, name);
+
+    disk.become(MemoryStorage.Condition.DAMAGED);
+
+    assertThat(restarted.syncedHeads().get(0, name)).isEqualTo(entry(name, 1));
+  }
+
+  @Test
+  void aRowThatIsReplacedWhileTheWriterLoadsItLeavesNoOldCopy() {
+    Bytes name = name("room");
+    var afterARead = new ArrayDeque<Runnable>();
+    var racing =
+        new MemoryStorage() {
+          @Override
+          public byte @Nullable [] get(byte[] key) {
+            byte[] row = super.get(key);
+            if (afterARead.poll() instanceof Runnable task) {
+              task.run();
+            }
+            return row;
+          }
+        };
+    OpenStore first = restart(racing);
+    first.heads().put(0, entry(name, 1));
+    first.heads().commit();
+    first.sealAll();
+    OpenStore second = restart(racing);
+    Entries entries = second.stripe(0);
+    var rules = List.of(new Cutoff.Rule(name, new KeptLimits(1_000, 1_000), true));
+    afterARead.add(
+        () -> {
+          entries.blocks().expire(entries.slot(0, name), new Cutoff(1L << 40, rules));
+          entries.writeChanges();
+        });
+
+    var _ = second.heads().digestOf(0, name);
+
+    assertThat(afterARead).isEmpty();
+    assertThat(second.heads().get(0, name)).isNotEqualTo(entry(name, 1));
+  }
+
+  private static OpenStore restart(MemoryStorage on) {
+    var opened = new OpenStore(on, 1, 1 << 24, 0);
+    var _ = opened.heads().tidy(0);
+    return opened;
   }
 
   @Test

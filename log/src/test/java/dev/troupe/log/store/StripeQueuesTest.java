@@ -16,7 +16,8 @@ class StripeQueuesTest {
   private final Entries entries = new OpenStore(new MemoryStorage(), 1, 0, 0).stripe(0);
   private final Map<JobPriority, Long> used = new EnumMap<>(JobPriority.class);
   private long now;
-  private final StripeQueues queues = new StripeQueues(() -> now);
+  private boolean areCoresFull;
+  private final StripeQueues queues = new StripeQueues(() -> now, () -> areCoresFull);
   private int failed;
 
   @Test
@@ -43,6 +44,18 @@ class StripeQueuesTest {
       runBatch(false, 0);
     }
     assertThat(percentOf(JobPriority.MERGE)).isBetween(30L, 32L);
+  }
+
+  @Test
+  void onFullCoresRepairsTakeASixteenthAndLeaveTheRestOfTheQuarterToMerges() {
+    areCoresFull = true;
+    List.of(JobPriority.MERGE, JobPriority.REPAIR).forEach(it -> add(it, 60_000, 100_000));
+    while (now < 2_000 * MILLI) {
+      runBatch(true, 0);
+    }
+
+    assertThat(percentOf(JobPriority.REPAIR)).isBetween(5L, 7L);
+    assertThat(percentOf(JobPriority.MERGE)).isBetween(18L, 20L);
   }
 
   @Test
