@@ -32,6 +32,7 @@ final class Merge {
   final Ballot sweep;
 
   final Survey survey;
+  int bytesOfLastPage;
 
   private final Merges merges;
   private final long step;
