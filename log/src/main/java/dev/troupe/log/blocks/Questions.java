@@ -80,6 +80,11 @@ public final class Questions {
     giveUp(question -> question.to().equals(peer));
   }
 
+  /** With this one. */
+  int nodesInReach() {
+    return peers.size();
+  }
+
   boolean reaches(NodeId node) {
     return peers.contains(node);
   }

@@ -147,6 +147,11 @@ public final class LogSeats {
     return rosters.shards();
   }
 
+  /** How many the cluster has. */
+  public int members() {
+    return view == null ? 0 : view.members().size();
+  }
+
   public Roster roster(int shard) {
     return rosters.of(shard);
   }

@@ -77,7 +77,7 @@ public final class RowJobs {
     lastCommitAt = host.nanoTime() - QUIET_AFTER_NANOS;
   }
 
-  /** Repairs give way while that says that live work waits for cores. Thread-safe. */
+  /** Merges and repairs give way while that says that live work waits for cores. Thread-safe. */
   public void giveWayWhile(BooleanSupplier areCoresFull) {
     this.areCoresFull = areCoresFull;
   }

@@ -19,8 +19,8 @@ import java.util.function.LongSupplier;
  *
  * <p>A batch takes a slice of time from each queue, so reads get at least half of a full stripe.
  * While commits come, merges and repairs together take no more than {@linkplain #REST a part} of
- * its time, since they share the cores and the disk with all live work. Repairs take a smaller part
- * while that is short of cores, since no vote waits for them.
+ * its time, since they share the cores and the disk with all live work. They take less while that
+ * is short of cores, and repairs least, since no vote waits for them.
  */
 final class StripeQueues {
   /** In place of the shard of a job that concerns all of its stripe. */
@@ -33,8 +33,10 @@ final class StripeQueues {
   /** Merges and repairs may run for one part of so many. */
   private static final int REST = 4;
 
-  /** The same for repairs alone, while live work waits for cores. */
-  private static final int REST_ON_FULL_CORES = 16;
+  /** The same while live work waits for cores, and for repairs alone. */
+  private static final int REST_ON_FULL_CORES = 8;
+
+  private static final int REST_OF_REPAIRS_ON_FULL_CORES = 16;
 
   /** They may save up their part for so long. */
   private static final long LONGEST_CREDIT_NANOS = Duration.ofMillis(50).toNanos();
@@ -165,10 +167,10 @@ final class StripeQueues {
   void onRun(Ran ran) {
     ran.jobs().forEach(it -> queueOf(it.priority()).remove());
     PRIORITIES.forEach(this::publish);
-    pausedUntil += REST * (ran.mergeNanos() + ran.repairNanos());
-    if (ran.repairNanos() > 0 && areCoresFull.getAsBoolean()) {
-      repairsPausedUntil += REST_ON_FULL_CORES * ran.repairNanos();
-    }
+    long nanos = ran.mergeNanos() + ran.repairNanos();
+    boolean givesWay = nanos > 0 && areCoresFull.getAsBoolean();
+    pausedUntil += (givesWay ? REST_ON_FULL_CORES : REST) * nanos;
+    repairsPausedUntil += givesWay ? REST_OF_REPAIRS_ON_FULL_CORES * ran.repairNanos() : 0;
   }
 
   void failAll() {

@@ -43,7 +43,7 @@ public final class LogTiming {
   /** A repair, for which nobody waits, passes over a seat that has answered nothing for so long. */
   public static final Duration REPAIR_HEDGE = Duration.ofSeconds(2);
 
-  /** Repairs give way while a node's workers or its network wait so long for a core. */
+  /** Merges and repairs give way while a node's workers or its network wait so long for a core. */
   public static final Duration FULL_CORES = Duration.ofMillis(20);
 
   /** So long a read may take. */

@@ -183,6 +183,22 @@ class PassedOverStoriesTest extends RecordsStories {
     simulation.runUntil(ofMinutes(1), () -> statusOf(passedOver).shardsOutOfReach() == 0);
   }
 
+  @Test
+  void aHomeThatIsItselfCutOffTellsOfNoLoss() {
+    openRooms(5);
+    postWhileTwoSeatsDecline(List.of());
+    link.limit(1);
+    postToAll();
+
+    simulation.network().isolate(passedOver);
+    link.limit(0);
+
+    for (int second = 0; second < 15; second++) {
+      simulation.runFor(ofSeconds(1));
+      assertThat(statusOf(passedOver).shardsOutOfReach()).isZero();
+    }
+  }
+
   private void postWhileTwoSeatsDecline(List<HeldLog> others) {
     List<Machine> two = List.of(passedOver, seatsOf(WATCHED).getLast());
     two.forEach(it -> LogDisk.of(it).become(Condition.FULL));

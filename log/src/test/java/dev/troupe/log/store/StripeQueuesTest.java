@@ -47,15 +47,22 @@ class StripeQueuesTest {
   }
 
   @Test
-  void onFullCoresRepairsTakeASixteenthAndLeaveTheRestOfTheQuarterToMerges() {
+  void onFullCoresRepairsTakeASixteenthAndWithMergesAnEighth() {
     areCoresFull = true;
-    List.of(JobPriority.MERGE, JobPriority.REPAIR).forEach(it -> add(it, 60_000, 100_000));
+    add(JobPriority.REPAIR, 60_000, 100_000);
     while (now < 2_000 * MILLI) {
       runBatch(true, 0);
     }
-
     assertThat(percentOf(JobPriority.REPAIR)).isBetween(5L, 7L);
-    assertThat(percentOf(JobPriority.MERGE)).isBetween(18L, 20L);
+
+    used.clear();
+    add(JobPriority.MERGE, 60_000, 100_000);
+    while (now < 4_000 * MILLI) {
+      runBatch(true, 0);
+    }
+    assertThat(2 * (percentOf(JobPriority.MERGE) + percentOf(JobPriority.REPAIR)))
+        .isBetween(10L, 14L);
+    assertThat(used.get(JobPriority.MERGE)).isGreaterThanOrEqualTo(used.get(JobPriority.REPAIR));
   }
 
   @Test
