@@ -22,3 +22,75 @@ At `280d7acd`, on 30 of 34 machines: the four with the most stolen time in train
 | 68 to 86 | Started its 66,667 rooms | 3 |
 
 **In calm, six slow machines set everybody's times.** Before the cut, a post's 1st, 50th, 90th and 99th percentiles were 23, 62, 183 and 485 ms on the best machine, and about the same on most. An echo took 4 ms, and 28 at p99. On six machines the log's thread waited 8 to 28 ms, against 0.1 to 4 on nearly all others, so half of all commits had a slow seat among their three. Every node spent its whole budget of hedges all the time.
+
+## Run 12: one starved survivor undoes the recovery
+
+At `41644dbf`, where a topic reads its retry keys once, and the logs' holder has a thread of its own. Of 42 machines, the twelve that trained slowest or with the most stolen time were left out. The hosts took 11% of all cores in calm, and up to 3.8 from one machine.
+
+Seconds until so many of the machines had finished:
+
+| | Limit | Half | 90% | The last |
+| --- | --- | --- | --- | --- |
+| Set-up: memberships | 2.1 | 56.4 | 56.6 | 56.6 |
+| Set-up: rooms | 0.1 | 4.2 | 5.5 | 6.7 |
+| Set-up: sessions | 0.4 | 28.4 | 33.2 | 36.4 |
+| One death: noticed | 3.0 | 3.0 | 3.1 | 3.4 |
+| One death: rooms run | 3.0 | 4.0 | 5.0 | 7.0 |
+| One death: clients live | 3.0 | 7.0 | 8.0 | 17.0 |
+| One death: repair | 60.7 | 82.0 | not in time | not in time |
+| 10 deaths: noticed | 3.0 | 3.3 | 3.7 | 4.0 |
+| 10 deaths: rooms run | 3.1 | 9.0 | 14.0 | 22.0 |
+| 10 deaths: clients live | 3.6 | not in time | not in time | not in time |
+| 10 deaths: repair | 76.5 | not in time | not in time | not in time |
+
+Requests, in milliseconds, as typical/slowest 1%:
+
+| | Posts back at their authors, a second | µs of CPU a post (limit 17) | A post | Its limit: two echoes and a sync | An echo | A sign-in | A join or leave |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Calm | 394,731 | 254 | 54/1.47k | 9.26 | 4.13/52 | 32.8/705 | 332/2.74k |
+| One death: until clients are live | 372,322 | 322 | 105/3.21k | 9.67 | 4.33/66.4 | 627/2.38k | 1.07k/2.97k |
+| One death: afterwards | 392,777 | 271 | 49.9/1.29k | 8.25 | 3.62/36 | 31.6/2.46k | 285/2.52k |
+| 10 deaths: until clients are live | 243,061 | 449 | 709/13.4k | 10.2 | 4.57/33.6 | 1.28k/28.2k | 2.31k/3.28k |
+
+The cores' time, up to the 90%:
+
+| | Computing | Collecting | Compiling | Disk | Sending | Outside the JVM | Stolen | Idle, disk awaited | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Set-up: memberships | 22% | 1% | 5% | 2% | 3% | 7% | 8% | 5% | 48% |
+| Set-up: rooms | 24% | 1% | 3% | 2% | 3% | 6% | 5% | 2% | 54% |
+| Set-up: sessions | 29% | 6% | 3% | 4% | 2% | 7% | 5% | 3% | 42% |
+| Calm | 34% | 2% | 1% | 3% | 3% | 7% | 11% | 4% | 34% |
+| One death: until clients are live | 41% | 3% | 2% | 3% | 4% | 7% | 10% | 3% | 26% |
+| One death: afterwards | 37% | 2% | 1% | 4% | 3% | 9% | 8% | 4% | 32% |
+| 10 deaths: until clients are live | 50% | 13% | 1% | 6% | 3% | 8% | 5% | 1% | 13% |
+
+Milliseconds that work waited on the median machine, for:
+
+| | A worker | The network's loop | The log's thread | The names' thread | The state's thread | The store's commit | The store's read | A sync | A core, summed over threads, in 1 s | Pauses, in 1 s | The longest pause |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Set-up: memberships | 0.36 | 0.96 | 0.27 | 0.06 | 0.86 | 3.2 | 0.14 | 0.59 | 873 | 13.2 | 31.9 |
+| Set-up: rooms | 0.17 | 0.7 | 0.56 | 0.53 | 0.01 | 2.33 | 0 | 0 | 565 | 17.3 | 28.7 |
+| Set-up: sessions | 0.21 | 1.11 | 0.38 | 0.53 | 1.01 | 0 | 0.33 | 0 | 2.23k | 56.5 | 786 |
+| Calm | 0.51 | 1.36 | 0.67 | 0.48 | 0.81 | 3.94 | 0.51 | 0.62 | 3.29k | 16.7 | 39 |
+| One death: until clients are live | 2.04 | 2.59 | 1.29 | 1.64 | 1.41 | 5.38 | 2.38 | 0.38 | 5.35k | 30.8 | 54 |
+| One death: afterwards | 1.37 | 1.92 | 0.85 | 0.78 | 0.83 | 4.48 | 1.56 | 0.51 | 4.65k | 19.2 | 54.4 |
+| 10 deaths: until clients are live | 50.8 | 12 | 7.78 | 4.07 | 8.06 | 27.6 | 57 | 0.63 | 14k | 67.1 | 140 |
+
+Why the last were last (cores, rooms owned, and pauses in 1 s):
+
+| | The last tenth | They had | All had |
+| --- | --- | --- | --- |
+| Set-up: memberships | 3, 14, 16 | 0.4 stolen, 2.2 busy, 4.2 idle, 4.01k rooms, 11 ms paused | 0.5 stolen, 2.5 busy, 3.8 idle, 4.06k rooms, 13 ms paused |
+| Set-up: rooms | 17, 27, 4 | 0.4 stolen, 3.3 busy, 3.1 idle, 63.1k rooms, 21 ms paused | 0.1 stolen, 2.5 busy, 4.4 idle, 66.7k rooms, 17 ms paused |
+| Set-up: sessions | 6, 8, 4 | 0.5 stolen, 4.0 busy, 2.3 idle, 66.7k rooms, 45 ms paused | 0.3 stolen, 3.4 busy, 3.2 idle, 66.7k rooms, 57 ms paused |
+| One death: rooms run | 6, 20, 28 | 2.1 stolen, 4.3 busy, 0.8 idle, 69k rooms, 43 ms paused | 0.3 stolen, 4.3 busy, 2.1 idle, 69.4k rooms, 33 ms paused |
+| One death: clients live | 20, 10, 28 | 2.0 stolen, 4.2 busy, 0.8 idle, 69.4k rooms, 58 ms paused | 0.5 stolen, 4.1 busy, 2.3 idle, 69.4k rooms, 31 ms paused |
+| One death: repair | 22, 25, 26 | 0.5 stolen, 3.4 busy, 2.4 idle, 70.1k rooms, 18 ms paused | 0.5 stolen, 3.7 busy, 2.3 idle, 70.1k rooms, 20 ms paused |
+| 10 deaths: rooms run | 22, 28 | 1.9 stolen, 5.0 busy, 0.6 idle, 87.2k rooms, 91 ms paused | 0.2 stolen, 5.7 busy, 1.2 idle, 107k rooms, 69 ms paused |
+| Calm: the typical post | 10, 26, 2 | 2.9 stolen, 3.3 busy, 1.0 idle, 67.1k rooms, 40 ms paused | 0.6 stolen, 3.3 busy, 2.6 idle, 67.1k rooms, 17 ms paused |
+
+**Eighteen of the 19 survivors were back 28 s after the zone, and then the last one undid it.** Node 28 lost about two cores to its host, and had some 30 threads ready to run. Its network's thread got a fair share, 0.22 cores, so frames waited up to 280 ms on average. Its peers ended their streams at second 178 and every 7 to 30 s from then on, and each time all its sessions were suspended again. Node 11 went the same way at second 235. The collector took 0.8 cores of every survivor, and 1.7 of node 28.
+
+We first blamed node 28's hand-over of its rooms, which began in the same second. It had moved only about 60 of them.
+
+**The audit failed,** on 100 lost peers that no event explains, and on what follows from those: 434,000 deliveries missed by clients that were not live at the end, 477,000 signals after over 5 s, and wrong watchers of presence. It counted 6 deliveries as lost. The one example is a client of node 11 that got neither a post nor a signal for 27 s, was then dismissed, and was not back at the end. The run was not read back. The survivors carried 260,000 posts a second, against about 170,000 in run 10.
