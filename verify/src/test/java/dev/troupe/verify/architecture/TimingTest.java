@@ -287,6 +287,7 @@ class TimingTest {
   @Test
   void aClosingNodeOutwaitsItsParts() {
     assertThat(NodeTiming.DRAIN).isGreaterThanOrEqualTo(NamesTiming.DRAIN.multipliedBy(2));
+    assertThat(NodeTiming.DRAIN).isGreaterThan(NodeTiming.STARTING_PEERS);
     assertThat(NodeTiming.LAST_SENDS).isGreaterThan(ProcessTiming.AFTER_THE_END);
     assertThat(NodeTiming.LAST_STARTS).isGreaterThanOrEqualTo(State.WRITE_DEADLINE);
     assertThat(NodeTiming.STOP_ALL)
