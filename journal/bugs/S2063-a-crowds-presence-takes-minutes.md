@@ -6,8 +6,8 @@
 
 **Cause.** Beside any other write only 512 entries were on their way, and on busy survivors an answer took 400 ms. The stores were not the limit: they used under a tenth of a core.
 
-**Fix.** Whatever is on its way, 1,024 entries may start in each 200 ms, up to the ordinary window of 2,048.
+**Fix.** Whatever is on its way, 1,536 entries may start in each 200 ms, up to 4,096 in all.
 
-**Test.** `CrowdedWritesTest#norDoOtherWritesHoldItUpWhereAnswersAreSlow`. Of 12,000 entries 10,927 are written within its 3 s, and 6,035 were before.
+**Test.** `CrowdedWritesTest#norDoOtherWritesHoldItUpWhereAnswersAreSlow`. Before, it wrote only 6,035 of its 12,000 entries in 3 s.
 
-**Cost.** Other writes may stand behind four times as much presence where answers are slow. By count a survivor's 140,000 new sessions still take about 30 s, after up to 20 s of giving way.
+**Cost.** Other writes may stand behind eight times as much presence where answers are slow. By count a survivor's 350,000 new sessions still take about 50 s, after up to 20 s of giving way.

@@ -39,9 +39,9 @@ public final class WriteAdmission {
 
   /**
    * Where answers are slow, as after the loss of a zone, that window would take minutes over a
-   * crowd. So much may start in each beat all the same, which is 5,000 entries a second.
+   * crowd. So much may start in each beat all the same, which is 7,500 entries a second.
    */
-  private static final int PRESENCE_A_BEAT = 1024;
+  private static final int PRESENCE_A_BEAT = 1536;
 
   private static final Duration BETWEEN_CHECKS = Duration.ofMillis(50);
 
@@ -188,8 +188,10 @@ public final class WriteAdmission {
       beatBeganAt = now;
       presenceInThisBeat = 0;
     }
-    boolean givesWay = runningOthers > 0 && presenceInThisBeat >= PRESENCE_A_BEAT;
-    return runningPresence < (givesWay ? SHARED_PRESENCE_WINDOW : WINDOW);
+    if (presenceInThisBeat < PRESENCE_A_BEAT) {
+      return runningPresence < 2 * WINDOW;
+    }
+    return runningPresence < (runningOthers > 0 ? SHARED_PRESENCE_WINDOW : WINDOW);
   }
 
   private void start(Attempt attempt) {
