@@ -30,7 +30,6 @@ import java.util.Map;
  * unless it is in line and the window has room. They go ahead of their name's next commit.
  */
 final class SeatLink {
-  private static final int WINDOW_BYTES = 1 << 20;
 
   private static final int OVERDUE_BYTES_AT_ONCE = 128 << 10;
   private static final long BETWEEN_PROBES_NANOS = Duration.ofMillis(100).toNanos();
@@ -67,6 +66,7 @@ final class SeatLink {
   final String zone;
   private final Host<LogMessage> host;
   private final SeatLinks all;
+  private final SeatWindow window;
   private final Deque<Ticket> unsent = new ArrayDeque<>();
   private final Deque<Ticket> unsentOpenings = new ArrayDeque<>();
 
@@ -101,6 +101,7 @@ final class SeatLink {
     this.all = all;
     node = peer.id();
     zone = peer.zone();
+    window = new SeatWindow(host.nanoTime());
   }
 
   void onEnded() {
@@ -122,6 +123,7 @@ final class SeatLink {
       noteOldest();
     }
     sendSoon();
+    long before = unansweredBytes;
     for (int i = 0; i < Math.min(count, tickets.size()); i++) {
       Ticket ticket = tickets.get(i);
       Verdict verdict = answers.all().get(i);
@@ -129,6 +131,7 @@ final class SeatLink {
       onVerdict(ticket.round().shard, verdict);
       ticket.round().onVerdict(ticket, verdict);
     }
+    window.onAnswered(before - unansweredBytes, host.nanoTime());
   }
 
   /** The result begins with them. It is empty if they were sent on an earlier stream. */
@@ -240,6 +243,11 @@ final class SeatLink {
     }
   }
 
+  private boolean hasRoom(long now) {
+    return unansweredBytes < SeatWindow.LEAST_BYTES
+        || unansweredBytes < window.bytes(all.count(), now);
+  }
+
   /** Empty only if both are. */
   private Deque<Ticket> nextQueue() {
     return unsent.isEmpty() || (isOpeningNext && !unsentOpenings.isEmpty())
@@ -260,7 +268,7 @@ final class SeatLink {
       boolean isWanted = round.wants(ticket);
       if (!isWanted && !round.owesCopy(ticket)) {
         round.onDropped(ticket);
-      } else if (unansweredBytes < WINDOW_BYTES) {
+      } else if (hasRoom(now)) {
         if (round.operation instanceof LogOperation.Commit) {
           takeLate(overdue.take(round.operation.name()), tickets, now);
         }
@@ -278,7 +286,7 @@ final class SeatLink {
 
   /** One batch at a time, so that little is ahead of the requests for which somebody waits. */
   private boolean takeOverdue(List<Ticket> tickets, long now) {
-    if (overdue.size() > 0 && hasAnswered(overdueUntil) && unansweredBytes < WINDOW_BYTES) {
+    if (overdue.size() > 0 && hasAnswered(overdueUntil) && hasRoom(now)) {
       long enough = unansweredBytes + OVERDUE_BYTES_AT_ONCE;
       while (unansweredBytes < enough && overdue.size() > 0) {
         takeLate(overdue.takeOldest(), tickets, now);
