@@ -16,6 +16,11 @@ final class Favour {
   /** A favoured thread shows no need, so this ends by the clock. */
   private static final long LASTS = Duration.ofSeconds(5).toNanos();
 
+  private static final long FAR_BEHIND = 3 * BEHIND;
+
+  /** The first look has made its share larger, if that can be done. */
+  private static final int LOOKS_UNTIL_STARVED = 2;
+
   /** Changes the thread's share. */
   interface Share {
     void setLarge(boolean isLarge);
@@ -26,6 +31,7 @@ final class Favour {
   private long waitedBefore;
   private long neededAt;
   private boolean isOn;
+  private int looksFarBehind;
 
   Favour(Share share, long now, long waited) {
     this.share = share;
@@ -44,8 +50,14 @@ final class Favour {
         delay >= BEHIND && STARVED_ONE_IN * (waited - waitedBefore) >= now - lookedAt;
     lookedAt = now;
     waitedBefore = waited;
+    looksFarBehind = isNeeded && delay >= FAR_BEHIND ? looksFarBehind + 1 : 0;
     neededAt = isNeeded ? now : neededAt;
     set(isNeeded || (isOn && now - neededAt < LASTS));
+  }
+
+  /** Whether it stays far behind for want of a core, as it does where no share can be changed. */
+  boolean isStarved() {
+    return looksFarBehind >= LOOKS_UNTIL_STARVED;
   }
 
   void end() {

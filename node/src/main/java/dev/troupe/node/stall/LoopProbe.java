@@ -63,6 +63,11 @@ final class LoopProbe {
     }
   }
 
+  /** See {@link Favour#isStarved}. */
+  boolean isStarved() {
+    return favour != null && favour.isStarved();
+  }
+
   private void endFavour() {
     if (favour != null) {
       favour.end();

@@ -32,6 +32,19 @@ class FavourTest {
     assertThat(changes).containsExactly(true, false);
   }
 
+  /** O2093. */
+  @Test
+  void itIsStarvedOnlyWhileItStaysFarBehindForWantOfACore() {
+    look(4, 10, 500);
+    assertThat(favour.isStarved()).isFalse();
+    look(1, 125, 60);
+    assertThat(favour.isStarved()).isFalse();
+    look(1, 125, 60);
+    assertThat(favour.isStarved()).isTrue();
+    look(1, 125, 15);
+    assertThat(favour.isStarved()).isFalse();
+  }
+
   private void look(int times, long millisWaited, long millisBehind) {
     for (int i = 0; i < times; i++) {
       now += 250 * MILLI;

@@ -25,6 +25,7 @@ public final class Worker extends TaskThread {
       Fields.handle(MethodHandles.lookup(), "asleep", boolean.class);
 
   private static final long SLOW_NANOS = 1_000_000;
+  private static final long GIVES_WAY_NANOS = 20_000_000;
 
   final Scheduler scheduler;
   final int slot;
@@ -413,6 +414,10 @@ public final class Worker extends TaskThread {
       if (now - nextLookAt >= 0 && lookAtLoops(now)) {
         continue;
       }
+      if (scheduler.givesWay(slot, now) && queue.size() == 0) {
+        giveWay();
+        continue;
+      }
       Task next = picker.next(now);
       if (next == null) {
         sleep();
@@ -438,6 +443,15 @@ public final class Worker extends TaskThread {
         Thread.interrupted();
       }
     }
+  }
+
+  /** It counts as awake meanwhile, or each task that waits would wake it again. */
+  private void giveWay() {
+    task = null;
+    LockSupport.parkNanos(this, GIVES_WAY_NANOS);
+    Thread.interrupted();
+    noteCarrier();
+    shares.startOver(System.nanoTime());
   }
 
   private void runAlone(Task only) {
