@@ -31,6 +31,9 @@ import java.util.Map;
  */
 final class SeatLink {
 
+  /** A seat answers a message as a whole, and a slow disk must be able to show progress. */
+  private static final int MESSAGE_BYTES = 64 << 10;
+
   private static final int OVERDUE_BYTES_AT_ONCE = 128 << 10;
   private static final long BETWEEN_PROBES_NANOS = Duration.ofMillis(100).toNanos();
   private static final Verdict NOT_NOW = new Verdict.NotNow();
@@ -82,6 +85,7 @@ final class SeatLink {
   private long oldest = Long.MAX_VALUE;
 
   private long oldestAskedAt;
+  private long lastWaitNanos;
 
   private long unansweredBytes;
   private long lastSent;
@@ -119,6 +123,7 @@ final class SeatLink {
     List<Ticket> tickets = takeAnswered(answers.first(), count);
     if (answers.first() == oldest) {
       movedAt = host.nanoTime();
+      lastWaitNanos = movedAt - oldestAskedAt;
       hasStalled = false;
       noteOldest();
     }
@@ -204,6 +209,11 @@ final class SeatLink {
   /** Whether it has answered its oldest request within so long, or has none. */
   boolean isMoving(long now, long withinNanos) {
     return oldest == Long.MAX_VALUE || now - movedAt < withinNanos;
+  }
+
+  /** How long a request may take: as long as its last one, or as its oldest has waited. */
+  long expectedNanos(long now) {
+    return Math.max(lastWaitNanos - (now - movedAt) / 16, waitNanos(now));
   }
 
   /** For how long its oldest request has waited. */
@@ -324,9 +334,23 @@ final class SeatLink {
     List<Ticket> reads = new ArrayList<>();
     tickets.removeIf(
         ticket -> ticket.round().operation instanceof LogOperation.Read && reads.add(ticket));
-    send(tickets, now);
+    sendInParts(tickets, now);
     overdueUntil = hasOverdue ? lastSent : overdueUntil;
     send(reads, now);
+  }
+
+  private void sendInParts(List<Ticket> tickets, long now) {
+    int from = 0;
+    long bytes = 0;
+    for (int i = 0; i < tickets.size() - 1; i++) {
+      bytes += tickets.get(i).round().weight;
+      if (bytes >= MESSAGE_BYTES) {
+        send(tickets.subList(from, i + 1), now);
+        from = i + 1;
+        bytes = 0;
+      }
+    }
+    send(from == 0 ? tickets : tickets.subList(from, tickets.size()), now);
   }
 
   private void send(List<Ticket> tickets, long now) {

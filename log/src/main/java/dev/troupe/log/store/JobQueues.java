@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class JobQueues {
   private static final int BATCH_JOBS = 4096;
-  private static final long BATCH_BYTES = 4 << 20;
   private static final long SHORTEST_SLICE_NANOS = Duration.ofMillis(1).toNanos();
   private static final long LONGEST_SLICE_NANOS = Duration.ofMillis(50).toNanos();
 
@@ -55,6 +54,7 @@ final class JobQueues {
   private long lastNumber;
   private long lastCommitAt;
   private long lastBatchAt;
+  private final BatchLimit limit = new BatchLimit();
 
   /** Merges and repairs have used their share until then. */
   private long pausedUntil;
@@ -200,8 +200,12 @@ final class JobQueues {
   }
 
   /** The answers to the last batch's commits are on their way. */
-  synchronized void onAnswered() {
-    lead.onEnded(nanoTime.getAsLong());
+  synchronized void onAnswered(Offer offer) {
+    long now = nanoTime.getAsLong();
+    lead.onEnded(now);
+    if (offer.hasCommits()) {
+      limit.onBatch(now - lastBatchAt, offer.isFull);
+    }
   }
 
   private Slice sliceOf(Queue queue, long now) {
@@ -251,6 +255,9 @@ final class JobQueues {
     /** The number of the first commit that is not among them. */
     private final long nextCommit;
 
+    private final long mostBytes = limit.bytes();
+    private boolean isFull;
+
     private Offer(List<Slice> slices) {
       this.slices = slices;
       Deque<Numbered> commits = queueOf(JobPriority.COMMIT).jobs;
@@ -283,11 +290,12 @@ final class JobQueues {
           runFor(slice, below, heads, results);
           continue;
         }
-        long enough = heads.bytesTouched() + BATCH_BYTES;
+        long enough = heads.bytesTouched() + mostBytes;
         while (slice.next() instanceof Numbered next && heads.bytesTouched() < enough) {
           results.add(next.job().run(heads));
           slice.jobsRun++;
         }
+        isFull = heads.bytesTouched() >= enough;
         below = slice.next() instanceof Numbered left ? left.number : below;
       }
       return results;

@@ -45,7 +45,6 @@ class JobQueuesTest {
       add(JobPriority.COMMIT, 1, 1_500_000);
       now += queues.gathering().toNanos();
       runBatch();
-      queues.onAnswered();
       endedAt.add(now);
     }
 
@@ -147,6 +146,7 @@ class JobQueuesTest {
     if (queues.nextOffer() instanceof Offer offer) {
       var results = offer.run(heads);
       queues.onRun(offer);
+      queues.onAnswered(offer);
       results.forEach(result -> result.done().run());
     } else {
       now += queues.pause().toNanos();
