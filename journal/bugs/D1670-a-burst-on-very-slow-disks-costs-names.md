@@ -6,6 +6,10 @@
 
 Nothing is lost, and each end is signalled. But overload should cost time and no name.
 
-**Why it is open.** It is not traced. One guess is that a commit which waits for room in memory, or behind a slow sealing, looks to its holder like one on a hung disk.
+**Cause.** The writer took up to 4 MiB at once, and answered only when all of it was synced. With sealing beside it, a slow disk so answered nothing for over 5 s, and looked like a hung one.
 
-**Test.** `OverloadStoriesTest#norDoesItIfTheirDisksAreAsSlowAsTheOthers` and `SteadyStoriesTest#norDoesItOnDisksThatAreHalfAsFast` have the first settings. The first is marked. The second passes since [the choice of seats changed](../copies-across-zones.md), for its one seed. Why is not traced, and one variant of that change failed it again.
+**What is mended.** A disk that writes slowly gets [small batches](../a-commit-among-thirty.md#slow-disks). The first story passes for ten seeds of ten. The second lost names for 6 seeds of 14, and now for 1 of 12.
+
+**Why it is open.** That seed is not traced. At 100 kB a second, a burst of sealing can probably still keep the writer from the disk for 5 s.
+
+**Test.** `OverloadStoriesTest#norDoesItIfTheirDisksAreAsSlowAsTheOthers` and `SteadyStoriesTest#norDoesItOnDisksThatAreHalfAsFast`. What is left has no marked test, since its seed changes with the timing.

@@ -92,12 +92,22 @@ final class ProtocolThread {
 
   /** Any thread. */
   void execute(Runnable task) {
+    executeWithoutWaking(task);
+    wake();
+  }
+
+  /** The task runs once something else wakes the thread. Any thread. */
+  void executeWithoutWaking(Runnable task) {
     if (!stopped) {
       steps.add(new Step(now(), 0, task));
-      if (sleeping) {
-        sleeping = false; // It may be long until it has a core, and one call is enough.
-        LockSupport.unpark(thread);
-      }
+    }
+  }
+
+  /** Ends its sleep, but not a nap. Any thread. */
+  void wake() {
+    if (sleeping) {
+      sleeping = false; // It may be long until it has a core, and one call is enough.
+      LockSupport.unpark(thread);
     }
   }
 

@@ -28,6 +28,12 @@ public interface Rounds<T> {
    */
   void onUrgent(T result);
 
+  /**
+   * Whether the step for this result, which is in line, is worth waking the protocol's thread. If
+   * not, it runs whenever that next wakes.
+   */
+  boolean isAwaited(T result);
+
   /** A step for each result, in their order. */
   void onDone(T result);
 

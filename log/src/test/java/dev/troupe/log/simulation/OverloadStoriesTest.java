@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.Saved;
 import dev.troupe.names.Kept;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -59,8 +58,8 @@ class OverloadStoriesTest {
     aBurstOfSavesCostsNoEntityItsName();
   }
 
+  /** D1670. */
   @Test
-  @KnownBug("D1670")
   void norDoesItIfTheirDisksAreAsSlowAsTheOthers() {
     memoryBytes = 16 << 10;
     aBurstOfSavesCostsNoEntityItsName();

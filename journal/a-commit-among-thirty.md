@@ -1,0 +1,3 @@
+# A commit among thirty
+
+## Slow disks
