@@ -6,6 +6,6 @@
 
 **Cause.** A seat has stalled once it has been silent for 500 ms, or for twice the usual time of a round. The first rounds that ended after 500 ms raised that usual time. So the dead seats no longer counted as stalled, and the other rounds waited twice as long, which raised it again.
 
-**Fix.** A seat that has stalled stays so until it answers its oldest request.
+**Fix.** A seat that has stalled stays so until it answers its oldest request. The usual time counts from when the seat whose answer ends a round was asked.
 
 **Test.** `SteadyStoriesTest#commitsWaitOnlyOnceForAZoneThatFallsSilent`.
