@@ -70,6 +70,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Short pauses, serial threads and starved nodes](short-pauses-and-serial-threads.md): the pause goal, the compiler's traps, who gets a core first, and a node that yields.
 - [Heads in a table](heads-in-a-table.md): a writer that only journals, sealing and reads beside it, and how to erase a record.
 - [Volumes](volumes.md): payloads are written once beside the table, keys are read without them, and what is deleted leaves the files.
+- [A commit among thirty](a-commit-among-thirty.md): a thread for the holder, one sync for each beat, and who stands in for a slow seat.
 - [Copies across zones](copies-across-zones.md): which disks may acknowledge a commit, and how a slow home catches up.
 - [The loops of the logs](steady-logs.md): a budget for each hedge and retry, and shares of the store.
 - [The journal's own files](the-journals-own-files.md): what each torn, stale or damaged page means.
