@@ -72,6 +72,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Volumes](volumes.md): payloads are written once beside the table, keys are read without them, and what is deleted leaves the files.
 - [A commit among thirty](a-commit-among-thirty.md): a thread for the holder, one sync for each beat, and who stands in for a slow seat.
 - [Copies across zones](copies-across-zones.md): which disks may acknowledge a commit, and how a slow home catches up.
+- [Merging once](merging-once.md): one seat compares with all and the others with it, repairs give way on full cores, and what bounds large posts.
 - [The loops of the logs](steady-logs.md): a budget for each hedge and retry, and shares of the store.
 - [The journal's own files](the-journals-own-files.md): what each torn, stale or damaged page means.
 - [Waiting once for a round](waiting-once-for-a-round.md): fewer threads and packets for a commit, and a home that is late.
