@@ -9,6 +9,7 @@ import dev.troupe.tidewire.ledger.Entry.Setback;
 import dev.troupe.tidewire.load.Retries.Retry;
 import dev.troupe.topics.Position;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -97,6 +98,9 @@ final class OpenPosts {
   private final Object retrying = new Object();
   private final LongAdder setbacks = new LongAdder();
   private volatile @Nullable Departure departure;
+
+  @SuppressWarnings("unused") // It keeps the compiler from dropping the reads.
+  private long read;
 
   OpenPosts(Crowd crowd) {
     this.crowd = crowd;
@@ -336,21 +340,35 @@ final class OpenPosts {
       conclude(post, null);
       return;
     }
+    long nowMillis = Math.floorDiv(now, 1000);
+    long at = Math.ceilDiv(now, 1000) + millis;
     if (!post.setback.inDoubt()) { // No answer can come, so it need not be found by its tag.
       var retry =
           new Retry(
               post.draft, post.node, post.backoffMillis, post.setback.first(), post.lastAnswer);
-      retries.add(retry, Math.floorDiv(now, 1000), Math.ceilDiv(now, 1000) + millis);
+      retries.add(retry, nowMillis, at);
       unlist(post);
       return;
     }
-    crowd.later(millis, () -> attemptAgain(post));
+    retries.add(() -> attemptAgain(post), nowMillis, at);
   }
 
   private boolean retryThoseNext(long now) {
     synchronized (retrying) {
-      return retries.takeNext(now, retry -> attemptAgain(new OpenPost(retry)));
+      return retries.takeNext(now, this::attemptAgain);
     }
+  }
+
+  /** Finds the clients in a loop of its own, in which the cache misses overlap. */
+  private void attemptAgain(List<Retry> some) {
+    for (Retry retry : some) {
+      if (retry.last() != Answer.OVERLOADED // Most of those are refused again without a client.
+          && crowd.latest(retry.draft().user(), retry.draft().device())
+              instanceof Recorder client) {
+        read += client.readAhead();
+      }
+    }
+    some.forEach(retry -> attemptAgain(new OpenPost(retry)));
   }
 
   private void attemptAgain(OpenPost post) {

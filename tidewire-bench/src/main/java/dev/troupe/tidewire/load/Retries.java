@@ -3,14 +3,17 @@ package dev.troupe.tidewire.load;
 import dev.troupe.tidewire.ledger.Entry.Answer;
 import dev.troupe.topics.Position;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The posts that have had no effect so far, by the millisecond of their next attempt. Thread-safe.
+ * The posts that wait to be sent again, by the millisecond of their next attempt. Thread-safe.
  *
  * <p>Under overload there are a million. Real clients keep those on their own machines, but these
- * share a node's cores and heap. So each is a few numbers, which the collector need not trace.
+ * share a node's cores and heap. So each that has had no effect is a few numbers, which the
+ * collector need not trace.
  */
 final class Retries {
   /** All that is known of such a post. */
@@ -23,17 +26,32 @@ final class Retries {
   private static final long NO_POSITION = -1;
   private static final Answer[] ANSWERS = Answer.values();
 
-  private final @Nullable LongArrayList[] slots = new LongArrayList[SLOTS];
+  /** How many are handed out together, so that the cache misses of their clients can overlap. */
+  private static final int AT_ONCE = 32;
+
+  /** What is due in one millisecond. */
+  private record Slot(LongArrayList rows, List<Runnable> actions) {}
+
+  private final @Nullable Slot[] slots = new Slot[SLOTS];
 
   private long nextMillis;
   private int size;
 
+  /** The length of the last slot taken, which the next ones are likely to reach too. */
+  private int usualLength;
+
+  /** For a post that an answer may still reach, and that must therefore stay an object. */
+  synchronized void add(Runnable attempt, long now, long at) {
+    slotFor(now, at).actions.add(attempt);
+    size++;
+  }
+
   /** {@code now} and {@code at} are milliseconds. */
   synchronized void add(Retry retry, long now, long at) {
-    nextMillis = size == 0 ? now : nextMillis;
-    int slot = slotOf(Math.clamp(at, nextMillis, nextMillis + SLOTS - 1));
-    LongArrayList rows = slots[slot] != null ? slots[slot] : new LongArrayList();
-    slots[slot] = rows;
+    LongArrayList rows = slotFor(now, at).rows;
+    if (rows.size() == AT_ONCE * WIDTH) {
+      rows.ensureCapacity(usualLength);
+    }
     Draft draft = retry.draft();
     rows.add(pair(draft.user(), draft.device()));
     rows.add(pair(draft.room(), retry.node()));
@@ -52,35 +70,53 @@ final class Retries {
   }
 
   /** Takes out those of the next millisecond. Returns false if that is after {@code now}. */
-  boolean takeNext(long now, Consumer<Retry> each) {
-    LongArrayList rows;
+  boolean takeNext(long now, Consumer<List<Retry>> each) {
+    Slot slot;
     synchronized (this) {
       if (size == 0 || nextMillis > now) {
         return false;
       }
-      rows = slots[slotOf(nextMillis)];
-      slots[slotOf(nextMillis++)] = null;
+      slot = slots[indexOf(nextMillis)];
+      slots[indexOf(nextMillis++)] = null;
     }
-    if (rows != null) {
-      read(rows, each);
+    if (slot != null) {
+      slot.actions.forEach(Runnable::run);
+      for (int from = 0; from < slot.rows.size(); from += AT_ONCE * WIDTH) {
+        List<Retry> some = new ArrayList<>(AT_ONCE);
+        read(slot.rows, from, Math.min(slot.rows.size(), from + AT_ONCE * WIDTH), some::add);
+        each.accept(some);
+      }
       synchronized (this) {
-        size -= rows.size() / WIDTH;
+        size -= slot.rows.size() / WIDTH + slot.actions.size();
+        usualLength = slot.rows.size();
       }
     }
     return true;
   }
 
+  /** Leaves out the posts that have stayed objects. */
   synchronized void forEach(Consumer<Retry> each) {
-    for (LongArrayList rows : slots) {
-      if (rows != null) {
-        read(rows, each);
+    for (Slot slot : slots) {
+      if (slot != null) {
+        read(slot.rows, 0, slot.rows.size(), each);
       }
     }
   }
 
-  private static void read(LongArrayList rows, Consumer<Retry> each) {
+  private Slot slotFor(long now, long at) {
+    nextMillis = size == 0 ? now : nextMillis;
+    int index = indexOf(Math.clamp(at, nextMillis, nextMillis + SLOTS - 1));
+    Slot slot = slots[index];
+    if (slot == null) {
+      slot = new Slot(new LongArrayList(), new ArrayList<>());
+      slots[index] = slot;
+    }
+    return slot;
+  }
+
+  private static void read(LongArrayList rows, int from, int to, Consumer<Retry> each) {
     long[] all = rows.elements();
-    for (int at = 0; at < rows.size(); at += WIDTH) {
+    for (int at = from; at < to; at += WIDTH) {
       long client = all[at];
       long place = all[at + 1];
       long story = all[at + 5];
@@ -99,7 +135,7 @@ final class Retries {
     }
   }
 
-  private static int slotOf(long millis) {
+  private static int indexOf(long millis) {
     return Math.floorMod(millis, SLOTS);
   }
 
