@@ -66,6 +66,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [One log for each name](one-log-for-each-name.md): no leader, no trusted disk, and four of five after a power cut.
 - [Blocks and pages](blocks-and-pages.md): the records of a log, their repair and expiry, and dropping empty heads.
 - [Slowness makes no work](slowness-makes-no-work.md): admission, urgent leases, and the budget of every other loop.
+- [Above capacity](above-capacity.md): why thirty's survivors carried half of their load, full owners, one slow seat, and a starved network loop.
 - [A post's way among thirty nodes](a-posts-way-among-thirty.md): its bytes, requests without a look-up, reading in rounds, and what a wake-up costs.
 - [Short pauses, serial threads and starved nodes](short-pauses-and-serial-threads.md): the pause goal, the compiler's traps, who gets a core first, and a node that yields.
 - [Heads in a table](heads-in-a-table.md): a writer that only journals, sealing and reads beside it, and how to erase a record.

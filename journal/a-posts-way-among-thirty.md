@@ -103,6 +103,8 @@ An owner could [stay closed](bugs/T1791-an-owner-stays-closed-after-a-slow-spell
 
 The heap's shares now sum to 98%, with each port for strangers counted once. For that, four tables got less, and a cache that lies outside the heap left the list. The application's own processes still come on top, so that sum prevents no full heap by itself.
 
+[Above capacity](above-capacity.md) has what followed.
+
 ## What stands in the way
 
 - **The profile is flat.** Of run 8's 1.31 cores of workers, 0.13 are the benchmark's, about 0.25 sign-ins and joins, and 0.17 the JVM's pool. The rest is 55 µs for a post with 19.5 deliveries, in steps of under 0.03 cores. Each runs a few times in a row, on cold code and objects.

@@ -77,6 +77,8 @@ So fewer checks went than we had meant. In `SlowStoreTest`'s first form the disk
 | A relay follows former owners | Five pauses of 200 ms |
 | A relay fetches | One fetch at a time for all its readers, and one after each attachment. During a move's copy it asks every 20 ms |
 | An exporter fails | A backoff from 100 ms |
+| A request goes to an owner that is full | Eleven for ten that it answers. The gateway refuses the rest ([T2092](bugs/T2092-a-full-owner-is-sent-all-that-it-refuses.md)) |
+| A topic reads its keys | 2,048 reads at a time, of which 512 for older keys. A begun reading goes first, and an owner does not read again what it has had |
 | The door's probe seeks a peer | One ping in 10 ms |
 | **Names:** a look-up asks a second replica, or all | A `HedgeBudget` for each. After a second it asks all |
 | A search, a claim or a start is tried again | 4 ms, doubling to 200 ms, or to 1 s in a crowd. Each try waits in a `JobBacklog`, and that time does not count. It ends with its asker, and waits without trying while a cut blocks it |

@@ -8,6 +8,7 @@
 `bin/verify faults --nodes 5 --seed 81521` has since passed on 8 cores, with the chat held to 5 s instead of 10. No other seed was run.
 
 A node that was short of cores no longer [stays behind](O1280-a-lapsed-lease-keeps-itself-lapsed.md) once they are back.
+Its network's loop now [goes ahead of its other work](O2093-a-starved-network-loop-ends-its-streams.md).
 
 **How it showed.** At `fd9fed19`, with the cores about 80% busy or more, streams ended with no fault, `register` took over 5 s, lost processes came back late, writes were refused or late, and subscribers fell behind.
 
