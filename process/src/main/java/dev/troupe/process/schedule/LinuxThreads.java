@@ -26,9 +26,6 @@ import java.util.Map;
  * <p>Loading this class fails on other systems. Only the static methods are thread-safe.
  */
 final class LinuxThreads {
-  /** The policy of a thread whose core counts as idle, and is taken by any other that wakes. */
-  static final int IDLE = 5;
-
   private static final String FOLDER = "/proc/self/task";
   private static final long MASK_BYTES = 1024;
 
@@ -86,22 +83,9 @@ final class LinuxThreads {
 
   /** Threads that it starts from now on do not inherit a negative niceness. */
   static void passNoFavourOn(int id) {
-    setPolicy(id, policy(id) | RESET_ON_FORK);
-  }
-
-  /** See sched(7). */
-  static int policy(int id) {
-    try {
-      return (int) GET_POLICY.invokeExact(id);
-    } catch (Throwable thrown) {
-      throw unchecked(thrown);
-    }
-  }
-
-  /** To leave {@link #IDLE} takes the privilege that lowers a niceness. */
-  static void setPolicy(int id, int policy) {
     try (var arena = Arena.ofConfined()) {
-      var _ = (int) SET_POLICY.invokeExact(id, policy, arena.allocate(JAVA_INT));
+      int policy = (int) GET_POLICY.invokeExact(id);
+      var _ = (int) SET_POLICY.invokeExact(id, policy | RESET_ON_FORK, arena.allocate(JAVA_INT));
     } catch (Throwable thrown) {
       throw unchecked(thrown);
     }

@@ -23,6 +23,10 @@ public final class ThreadPriorities {
    */
   private static final int COMPILERS_NICENESS = 1;
 
+  /**
+   * Such a thread gets little more than the time in which a core would be idle. With the policy
+   * SCHED_IDLE, a busy neighbour could make a safepoint wait a second for it.
+   */
   private static final int NICEST = 19;
 
   /** This gives three times an ordinary thread's share. */
@@ -35,10 +39,10 @@ public final class ThreadPriorities {
   private static final long SHORTEST_SLICE_NANOS = 100_000;
   private static final AtomicBoolean COMPILERS_LOWERED = new AtomicBoolean();
 
-  /** Null unless the compilers can be given this policy back. */
+  /** Null unless the compilers' niceness can be taken back to this. */
   private static volatile @Nullable Usual usual;
 
-  private record Usual(int policy, long since) {}
+  private record Usual(int niceness, long since) {}
 
   private ThreadPriorities() {}
 
@@ -54,8 +58,8 @@ public final class ThreadPriorities {
             for (int id : idsOf("C2 Compiler")) {
               LinuxThreads.setNiceness(id, niceness);
               LinuxThreads.setNiceness(id, niceness - 1);
-              if (LinuxThreads.niceness(id) < niceness && niceness <= NICEST) {
-                usual = new Usual(LinuxThreads.policy(id), System.nanoTime());
+              if (LinuxThreads.niceness(id) < niceness && niceness < NICEST) {
+                usual = new Usual(niceness, System.nanoTime());
               }
               LinuxThreads.setNiceness(id, niceness);
             }
@@ -67,16 +71,16 @@ public final class ThreadPriorities {
    * Leaves the optimising compiler only idle time, or gives it its share again. Most of what it
    * compiles in the first seconds of a recovery is ready too late to pay for itself. It takes
    * {@code CAP_SYS_NICE}, without which this could not be undone, and so does nothing.
-   *
-   * <p>With only a niceness, Linux would not count its core as idle when another thread wakes.
    */
   static void setCompilersAside(boolean isAside, long now) {
-    if (usual instanceof Usual(int policy, long since) && now - since >= COLD_FOR_NANOS) {
+    if (usual instanceof Usual(int niceness, long since) && now - since >= COLD_FOR_NANOS) {
       ifSupported(
           () -> {
             // One that was set aside may have started a thread of either compiler.
             for (int id : idsOf(isAside ? "C2 Compiler" : "C[12] Compiler")) {
-              LinuxThreads.setPolicy(id, isAside ? LinuxThreads.IDLE : policy);
+              if (isAside || LinuxThreads.niceness(id) == NICEST) {
+                LinuxThreads.setNiceness(id, isAside ? NICEST : niceness);
+              }
             }
           });
     }

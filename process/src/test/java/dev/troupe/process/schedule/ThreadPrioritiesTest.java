@@ -29,6 +29,34 @@ class ThreadPrioritiesTest {
         .isIn("usual aside usual privileged", "usual usual usual unprivileged");
   }
 
+  @Test
+  void aFavouredThreadPassesNothingOnAndIsOrdinaryAfterwards() throws Exception {
+    assumeTrue(Runtime.getRuntime().availableProcessors() > 1, "it takes two cores");
+    assumeTrue(LinuxThreads.niceness(LinuxThreads.idOfCaller()) == 0, "it takes no niceness");
+
+    assertThat(String.join(" ", linesOf(Favoured.class))).isIn("-5 0 0", "0 0 0");
+  }
+
+  /** Prints the niceness of a favoured thread, of one that it starts, and its own at the end. */
+  static final class Favoured {
+    public static void main(String[] arguments) throws InterruptedException {
+      int self = LinuxThreads.idOfCaller();
+      var child = new Thread(() -> ThreadPriorities.favour(self, true));
+      child.start();
+      child.join();
+      System.out.println(LinuxThreads.niceness(self));
+      child =
+          new Thread(
+              () -> {
+                System.out.println(LinuxThreads.niceness(LinuxThreads.idOfCaller()));
+                ThreadPriorities.favour(self, false);
+              });
+      child.start();
+      child.join();
+      System.out.println(LinuxThreads.niceness(self));
+    }
+  }
+
   private static List<String> linesOf(Class<?> main) throws Exception {
     Process jvm =
         new ProcessBuilder(
@@ -49,15 +77,15 @@ class ThreadPrioritiesTest {
       int before = LinuxThreads.niceness(self);
       long warm = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
       ThreadPriorities.lowerCompilers();
-      step(true, System.nanoTime());
-      step(true, warm);
-      step(false, warm);
+      step(true, System.nanoTime(), before + 1);
+      step(true, warm, before + 1);
+      step(false, warm, before + 1);
       LinuxThreads.setNiceness(self, before + 1);
       LinuxThreads.setNiceness(self, before);
       System.out.println(LinuxThreads.niceness(self) == before ? "privileged" : "unprivileged");
     }
 
-    private static void step(boolean isAside, long now) {
+    private static void step(boolean isAside, long now, int usual) {
       ThreadPriorities.setCompilersAside(isAside, now);
       var threads = new LinuxThreads();
       int first =
@@ -65,7 +93,7 @@ class ThreadPrioritiesTest {
               .filter(id -> threads.name(id).startsWith("C2"))
               .min(Integer::compare)
               .orElseThrow();
-      System.out.println(LinuxThreads.policy(first) == LinuxThreads.IDLE ? "aside" : "usual");
+      System.out.println(LinuxThreads.niceness(first) == usual ? "usual" : "aside");
     }
   }
 
