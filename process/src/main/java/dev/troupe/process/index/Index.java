@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A map whose values know their own keys. It takes about 8 bytes for each, where a {@link HashMap}
+ * A map whose values know their own keys. It takes about 16 bytes for each, where a {@link HashMap}
  * takes 30 to 50. A value's key must not change while it is here.
  *
  * <p>Clients choose keys, and can make their hashes collide. So no search goes far: what finds no
@@ -29,6 +29,9 @@ public final class Index<K, V> {
   /** Open addressing with linear probing, at most two thirds full. */
   private @Nullable Object[] slots = new Object[LEAST_SLOTS];
 
+  /** Of the keys in those slots, so that neither a search nor a resize looks at other values. */
+  private int[] hashes = new int[LEAST_SLOTS];
+
   private final Map<K, V> crowdedOut = new HashMap<>();
   private int size;
 
@@ -44,18 +47,19 @@ public final class Index<K, V> {
 
   /** The value with this key, if any. */
   public @Nullable V get(K key) {
-    V value = valueAt(find(key));
+    V value = valueAt(find(key, key.hashCode()));
     return value != null || crowdedOut.isEmpty() ? value : crowdedOut.get(key);
   }
 
   /** Adds a value, in place of any with the same key. */
   public void put(V value) {
     K key = keyOf.apply(value);
-    int slot = find(key);
+    int hash = key.hashCode();
+    int slot = find(key, hash);
     if (valueAt(slot) != null) {
       slots[slot] = value;
     } else if (crowdedOut.isEmpty() || crowdedOut.replace(key, value) == null) {
-      place(value, slot);
+      place(value, hash, slot);
       if (++size * 3L > slots.length * 2L) {
         resize(slots.length * 2);
       }
@@ -64,7 +68,7 @@ public final class Index<K, V> {
 
   /** Takes out the value with this key, if any. */
   public @Nullable V remove(K key) {
-    int slot = find(key);
+    int slot = find(key, key.hashCode());
     V removed = valueAt(slot);
     if (removed != null) {
       closeGap(slot);
@@ -85,11 +89,11 @@ public final class Index<K, V> {
   }
 
   /** The slot of the key's value, or else the free one in which it would go, or else NO_ROOM. */
-  private int find(K key) {
-    int slot = home(key);
+  private int find(K key, int hash) {
+    int slot = home(hash);
     for (int tried = 0; tried < REACH; tried++, slot = next(slot)) {
       V value = valueAt(slot);
-      if (value == null || key.equals(keyOf.apply(value))) {
+      if (value == null || (hashes[slot] == hash && key.equals(keyOf.apply(value)))) {
         return slot;
       }
     }
@@ -97,8 +101,8 @@ public final class Index<K, V> {
   }
 
   /** As {@link #find}, for a key that is not here, so that no other need be looked at. */
-  private int findRoom(K key) {
-    int slot = home(key);
+  private int findRoom(int hash) {
+    int slot = home(hash);
     for (int tried = 0; tried < REACH; tried++, slot = next(slot)) {
       if (slots[slot] == null) {
         return slot;
@@ -107,11 +111,12 @@ public final class Index<K, V> {
     return NO_ROOM;
   }
 
-  private void place(V value, int slot) {
+  private void place(V value, int hash, int slot) {
     if (slot == NO_ROOM) {
       crowdedOut.put(keyOf.apply(value), value);
     } else {
       slots[slot] = value;
+      hashes[slot] = hash;
     }
   }
 
@@ -122,8 +127,9 @@ public final class Index<K, V> {
     for (int slot = next(gap);
         distance(gap, slot) < REACH && (value = valueAt(slot)) != null;
         slot = next(slot)) {
-      if (distance(home(keyOf.apply(value)), slot) >= distance(gap, slot)) {
+      if (distance(home(hashes[slot]), slot) >= distance(gap, slot)) {
         slots[gap] = value;
+        hashes[gap] = hashes[slot];
         gap = slot;
       }
     }
@@ -132,11 +138,14 @@ public final class Index<K, V> {
 
   private void resize(int length) {
     @Nullable Object[] old = slots;
-    slots = new Object[length];
-    for (Object each : old) {
-      V value = cast(each);
+    int[] oldHashes = hashes;
+    var next = new Object[length]; // Both are made first, since the heap may be full.
+    hashes = new int[length];
+    slots = next;
+    for (int slot = 0; slot < old.length; slot++) {
+      V value = cast(old[slot]);
       if (value != null) {
-        place(value, findRoom(keyOf.apply(value)));
+        place(value, oldHashes[slot], findRoom(oldHashes[slot]));
       }
     }
   }
@@ -144,8 +153,8 @@ public final class Index<K, V> {
   /**
    * The length goes into the hash, so that one index's order is no bad order to fill another in.
    */
-  private int home(K key) {
-    long hash = (key.hashCode() + (long) slots.length) * 0x9e3779b97f4a7c15L;
+  private int home(int ofKey) {
+    long hash = (ofKey + (long) slots.length) * 0x9e3779b97f4a7c15L;
     return (int) ((hash ^ (hash >>> 29)) * 0xbf58476d1ce4e5b9L >>> 32) & (slots.length - 1);
   }
 
