@@ -324,6 +324,9 @@ final class Rebalancer {
     if (move.nextOwner() != null) {
       return Math.max(1, ARRIVING_AT_ONCE / members.size());
     }
+    if (isYielding) { // It has no schedule, so it slows down as the node or its peers fall behind.
+      return DrainWindow.NARROWEST - arriving;
+    }
     return isHurried
         ? Math.min(HURRIED_MOVES_AT_ONCE, HURRIED_WINDOW - arriving)
         : Math.min(MOVES_AT_ONCE, window.size() - arriving);

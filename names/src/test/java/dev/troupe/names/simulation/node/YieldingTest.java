@@ -1,5 +1,6 @@
 package dev.troupe.names.simulation.node;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 /** O1522. The first of three nodes yields its kept processes. */
 class YieldingTest {
   private static final int BATCH = 30;
+  private static final int MANY = 2000;
 
   private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, _ -> {});
   private final NamesService yielding = (NamesService) cluster.node(0).resources();
@@ -47,21 +49,29 @@ class YieldingTest {
   /** R1820. */
   @Test
   void itIsSlowerThanADrainUntilOneBegins() {
-    yielding.callOffYielding();
-    int many = 2000;
-    cluster.await(
-        CompletableFuture.allOf(
-            IntStream.range(0, many)
-                .mapToObj(
-                    id -> cluster.node(0).kept("report", "many" + id).start(Placement.NEAR_CALLER))
-                .toArray(CompletableFuture<?>[]::new)));
+    hostMany();
 
     yielding.yieldKeptProcesses();
     cluster.simulation().runFor(ofSeconds(5));
-    assertThat(many - hostedOn(0)).isBetween(400, 800);
+    assertThat(MANY - hostedOn(0)).isBetween(400, 800);
 
     var _ = cluster.node(0).drain();
     cluster.simulation().runUntil(ofSeconds(5), () -> hostedOn(0) == 0);
+  }
+
+  @Test
+  void theLongerMovesTakeTheFewerItBegins() {
+    hostMany();
+    var _ = cluster.simulation().network().delay(cluster.machine(0), ofMillis(200));
+
+    yielding.yieldKeptProcesses();
+
+    for (int look = 0; look < 100; look++) {
+      cluster.simulation().runFor(ofMillis(100));
+      int running = hostedOn(0) + hostedOn(1) + hostedOn(2);
+      assertThat(BATCH + MANY - running).isLessThanOrEqualTo(64);
+    }
+    assertThat(hostedOn(0)).isLessThan(MANY - 200);
   }
 
   @Test
@@ -78,6 +88,16 @@ class YieldingTest {
     yielding.callOffYielding();
 
     assertThat(hostedOfAnotherBatch()).isZero();
+  }
+
+  private void hostMany() {
+    yielding.callOffYielding();
+    cluster.await(
+        CompletableFuture.allOf(
+            IntStream.range(0, MANY)
+                .mapToObj(
+                    id -> cluster.node(0).kept("report", "many" + id).start(Placement.NEAR_CALLER))
+                .toArray(CompletableFuture<?>[]::new)));
   }
 
   private int hostedOfAnotherBatch() {
