@@ -22,7 +22,8 @@ A pass over a shard appends each name's payloads to its stripe's *volume*, in th
 | --- | --- |
 | A volume without a row, or longer than its row says | No row has pointed to those bytes. They are removed |
 | A volume that is missing or too short | Damage, unless nothing in it is live |
-| Payloads with a wrong checksum, or labels that lead astray | Damage |
+| Payloads with a wrong checksum | That run is [fetched again](bugs/D2030-a-changed-bit-sets-a-whole-store-aside.md) |
+| Labels that lead astray | Damage |
 
 | Invariant | How it holds | Planted bug |
 | --- | --- | --- |
@@ -98,6 +99,6 @@ A post without a position makes its room read all stored keys. They now come fro
 
 - **The log's thread** spends its time on cold objects: about ten for each commit on the holder, twice, and five messages for each seven commits among thirty nodes. No part is over a sixth of it. Halving it needs fixed partners, or a table in place of a holder's objects.
 - **The writer** takes 2.2 µs a commit in `busy`, most of it misses of the cache, since each shard has chunks of its own. One ring for all would spare those, and halve the round.
-- **Large posts.** `shapes/large-posts --durable` carries 42% of its load: 100 MB a second at 460 µs a post. A head's row has the newest block, and with 4.5 kB a post a round lasts seconds, so most posts pass through RocksDB after all, and their rows are too large for copies. The newest block's payload would have to lie in a volume too. Then the writer and the readers of heads must read volumes, while a stripe moves them. It was not compared with `d9cf6ba9`.
+- **Large posts.** `shapes/large-posts --durable` carries 42% of its load: 100 MB a second at 460 µs a post. A head's row has the newest block, and with 4.5 kB a post a round lasts seconds, so most posts pass through RocksDB after all, and their rows are too large for copies. The newest block's payload would have to lie in a volume too. Then the writer and the readers of heads must read volumes, while a stripe moves them. It was not compared with `d9cf6ba9`. [Later runs](merging-once.md#large-posts) show that the disk bounds it.
 - **The shards' monitors** are inflated, and with compact object headers each first entry calls the runtime: 0.02 cores on thirty machines. Other locks would spare that.
-- **A restart of all** is bound by CPU on two cores: the store takes a third, mostly in three scans for merges and a read for each promise, and the compilers a quarter.
+- **A restart of all** is bound by CPU on two cores: the store takes a third, mostly in three scans for merges and a read for each promise, and the compilers a quarter. [Most of those scans are gone](merging-once.md).
