@@ -6,4 +6,4 @@
 
 **Fix.** A starting node says so on each stream, and says when it serves. A drain waits, for 30 s at most, while one of its groups has a majority without it only if the starting nodes are counted. It does not wait for a node that is away, since all may be stopping.
 
-**Test.** `HealthTest#aDrainWaitsForAStartingPeerWithoutWhichAGroupHasNoMajority` and `butNotForEverNorForOneThatIsAwayOrNotNeeded`, which fail without the wait. No test stops a real node beside one that is held in its start.
+**Test.** `HealthTest#aDrainWaitsForAStartingPeerWithoutWhichAGroupHasNoMajority` and `butNotForEverNorForOneThatIsAwayOrNotNeeded`, and `DrainBesideAStartTest` with three real nodes. All fail without the wait.
