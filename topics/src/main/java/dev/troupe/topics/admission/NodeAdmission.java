@@ -132,6 +132,9 @@ public final class NodeAdmission implements AdmissionControl {
         refused.add(request);
       }
       needsProbe = window.beginProbe(now);
+      if (needsProbe) {
+        submissions.onCalmRate(window.calmPerSecond());
+      }
       if (firstPingAt != null && now - lastPingAt >= BEFORE_ANOTHER_PING) {
         ping(nextPeer(), now);
       }

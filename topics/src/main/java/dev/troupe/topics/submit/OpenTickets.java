@@ -30,7 +30,7 @@ final class OpenTickets {
     }
   }
 
-  private final int places;
+  private volatile int places;
   private final BriefLock lock = new BriefLock();
   private @Nullable Open[] slots = new Open[64];
   private long newest = NONE;
@@ -39,6 +39,14 @@ final class OpenTickets {
 
   OpenTickets(int places) {
     this.places = places;
+  }
+
+  int places() {
+    return places;
+  }
+
+  void setPlaces(int count) {
+    places = count;
   }
 
   /** Gives a request one place. Returns its number, or {@link #NONE} if all places are taken. */

@@ -77,6 +77,28 @@ class DoorTest {
     assertThat(refusedOf(500)).isZero();
   }
 
+  /** T2095. */
+  @Test
+  void aBusyNodesUsualRequestsMayWaitForHalfASecond() {
+    cluster.place("news", 1);
+    cluster.post(0, "news", "first");
+    assertThat(refusedOf(8000)).isZero();
+    cluster.nodes.machine(1).node().pause(ofMillis(900));
+
+    int admitted = 0;
+    for (int i = 0; i < 500 * IN_A_MILLISECOND; i++) {
+      if (door.admits(i)) {
+        admitted++;
+        var _ = cluster.topic(0, "news").publish("word");
+      }
+      if (i % IN_A_MILLISECOND == 0) {
+        cluster.runFor(ofMillis(1));
+      }
+    }
+
+    assertThat(admitted).isEqualTo(500 * IN_A_MILLISECOND);
+  }
+
   /** Asks for so many milliseconds, and counts in units of a millisecond's requests. */
   private int refusedOf(int requests) {
     int refused = 0;
