@@ -12,8 +12,9 @@
 | --- | --- | --- |
 | Rooms waited over a minute for their keys, and their open requests closed all doors ([T2090](bugs/T2090-rooms-wait-minutes-for-their-keys.md)) | A wider line, in which a begun reading goes first | With the next row, and the holder's own thread: 18 of 19 survivors were back 28 s after the zone, and carried 65% in place of 32 to 58%. Until a node fell, under 600 reads waited, where 25,000 had |
 | From 135 s on, each room read its keys again ([T2091](bugs/T2091-an-owner-reads-the-keys-that-it-has-just-forgotten.md)) | Forgotten keys go into the index | From second 105 to 135, with no fault, a node set back about 1,100 posts a second before, and under one after |
-| A full owner was sent all that it refused ([T2092](bugs/T2092-a-full-owner-is-sent-all-that-it-refuses.md)) | Its gateways refuse in its place | In the simulator, 22% more were accepted and 86% fewer refused at the owner |
+| A full owner was sent all that it refused ([T2092](bugs/T2092-a-full-owner-is-sent-all-that-it-refuses.md)) | Its gateways refuse in its place | In the simulator, about an eighth more were accepted, and four fifths fewer refused at the owner |
 | Owners queued half a second of their whole rate for one slow seat ([T2094](bugs/T2094-one-slow-replica-fills-its-owners-windows.md)) | They thin out that seat's topics from 0.6 s on | In a model, the longest commit fell from 18.6 s to under 3.5 |
+| A busy node's door closed at a wait of 0.37 s ([T2095](bugs/T2095-a-busy-nodes-door-closes-at-a-short-wait.md)) | Its places follow its rate in calm | Not measured by itself |
 | A starved node's network loop fell behind, its streams ended, and all that rested on them was done again ([O2093](bugs/O2093-a-starved-network-loop-ends-its-streams.md)) | That loop goes first | See below |
 
 **Not chosen: reading no keys at an opening.** Three posts in four bring a position, and would need none. But a program that takes a fresh position for each try would then be published twice, and only after a failure.

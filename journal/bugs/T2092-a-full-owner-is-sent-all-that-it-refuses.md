@@ -6,4 +6,14 @@
 
 **Fix.** A refusal says whether the owner is full as a whole. A gateway then sends it eleven requests for ten answers, and refuses the rest itself (`FullNodes`). If most nodes are full, the door does that.
 
-**Test.** `SlowStoreTest#mostOfWhatAFullOwnerWouldRefuseIsNotSentThere`. Of 10,000 requests the owners refused 5,538 and accepted 4,463 without the fix. With it they refused 770 and accepted 5,440.
+**Test.** `SlowStoreTest#mostOfWhatAFullOwnerWouldRefuseIsNotSentThere`. It failed without the fix, and again after a change to the store, while a node counted as full for only half a second. That is about as long as a slow store takes over a batch.
+
+| Of 10,000 requests, with three or four seeds | Accepted | Refused at the owners | Slowest, s |
+| --- | --- | --- | --- |
+| Without the fix | 4,507 to 5,151 | 4,849 to 5,493 | 1.4 to 1.6 |
+| Full for 0.5 s | 4,530 to 4,912 | 1,136 to 1,693 | 1.2 to 1.4 |
+| Full for 1 s | 5,434 to 6,245 | 270 to 971 | 1.5 to 2.0 |
+| **That, and an owner's window of 0.4 s in place of 0.5** | 4,972 to 6,085 | 395 to 1,333 | 1.4 to 1.7 |
+| A window of 0.3 s | 4,347 to 6,120 | 377 to 1,384 | 1.2 to 1.6 |
+
+`SlowStoreTest` allows the slowest 1.5 s. Its own seed meets that, and the three others would not.

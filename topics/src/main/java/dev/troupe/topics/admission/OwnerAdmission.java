@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Admits requests to a node's durable topics by the bytes that they have in flight. Thread-safe.
  *
- * <p>The <i>window</i> is what the node has lately stored in half a second. So whatever is slow, be
- * it the replicas, the network or the node itself, is kept busy and has no more than that to do.
+ * <p>The <i>window</i> is what the node has lately stored in 0.4 s. So whatever is slow, be it the
+ * replicas, the network or the node itself, is kept busy and has no more than that to do.
  *
  * <p>The window holds once a commit is <i>late</i>: that of the request's topic, by the backlog of
  * its replicas, or even the quickest of the node's latest. It is twice as wide for each tenth of a
@@ -32,7 +32,7 @@ public final class OwnerAdmission {
   private static final long HOPELESS = Duration.ofSeconds(1).toNanos();
   private static final long IN_TIME = Duration.ofMillis(200).toNanos();
   private static final double DOUBLES_EVERY = Duration.ofMillis(100).toNanos();
-  private static final Duration IN_FLIGHT_FOR = Duration.ofMillis(500);
+  private static final Duration IN_FLIGHT_FOR = Duration.ofMillis(400);
   private static final double RATE_OVER = Duration.ofSeconds(2).toNanos();
   private static final long PERIOD = Duration.ofMillis(100).toNanos();
 

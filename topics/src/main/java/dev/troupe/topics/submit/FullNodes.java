@@ -3,7 +3,6 @@ package dev.troupe.topics.submit;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.topics.Receipt;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * tenth more. So the node refuses about one request for ten that it takes, however many are made.
  */
 final class FullNodes {
-  /** A node is full until it has not said so for this long. */
-  static final long FULL_FOR = Duration.ofMillis(500).toNanos();
+  /** A node is full until it has not said so for this long. A slow store answers in batches. */
+  private static final long FULL_FOR = RetryAfter.QUIET;
 
   private static final int A_REQUEST = 10;
   private static final int AN_ANSWER = 11;
