@@ -14,7 +14,7 @@ export const log = (...a) => console.log((now() / 1000).toFixed(1), ...a.map(x =
 export const nodes = {};
 let extra = [], canCut = false;
 /** A case may change these before it starts nodes. `main` is a Java source file that runs in place of `bin/tidewire serve`. */
-export const setUp = {javaOptions: "-Xmx600m -XX:TieredStopAtLevel=1", readyMillis: 90000, main: undefined, undoesRemovals: false, isBalanced: false};
+export const setUp = {javaOptions: "-Xmx600m -XX:TieredStopAtLevel=1", readyMillis: 90000, main: undefined, undoesRemovals: false, isBalanced: false, zoneOf: undefined};
 const jdk = name => process.env.JAVA_HOME ? `${process.env.JAVA_HOME}/bin/${name}` : name, besideTheCase = name => `${dirname(process.argv[1])}/${name}`;
 process.on("exit", () => Object.values(nodes).forEach(p => p.kill("SIGKILL")));
 process.on("uncaughtException", e => { console.log(e); console.log("COULD NOT RUN"); process.exit(2); });
@@ -45,7 +45,7 @@ export async function ready(i) {
 export async function cluster(n, args = [], settings = process.env.SETTINGS ?? "", checkout = ROOT, prepare = () => {}) {
   extra = args;
   const all = Array.from({length: n}, (_, i) => i + 1);
-  execFileSync(`${checkout}/bin/troupe`, ["init", "c", ...all.map(i => `n${i}=127.0.0.1:${7400 + i}`)], {cwd: DIR});
+  execFileSync(`${checkout}/bin/troupe`, ["init", "c", ...all.map(i => `n${i}=127.0.0.1:${7400 + i}${setUp.zoneOf ? "/" + setUp.zoneOf(i) : ""}`)], {cwd: DIR});
   fs.writeFileSync(`${DIR}/tidewire.secret`, SECRET, {mode: 0o600});
   fs.writeFileSync(`${DIR}/tidewire.api-key`, KEY, {mode: 0o600});
   all.forEach(i => fs.appendFileSync(`${DIR}/c/n${i}/troupe.properties`, `\n${settings.replaceAll(" ", "\n")}\n`));
@@ -59,16 +59,21 @@ function nextRunning(i) {
   const running = Object.keys(nodes).map(Number).filter(k => nodes[k].exitCode === null && nodes[k].signalCode === null);
   return running.find(k => k > i) ?? running[0];
 }
-export async function api(i, method, path, body, ms = 40000, tag) {
+/** One request, whose answer has the tag that it was `offered`. */
+export async function request(i, method, path, body, ms = 40000, tag) {
   try {
     const r = await fetch(`http://127.0.0.1:${8180 + i}/v1${path}`, {method, headers: {authorization: `Bearer ${KEY}`, ...tag ? {"if-match": tag} : {}},
       body: typeof body === "string" ? body : JSON.stringify(body), signal: AbortSignal.timeout(ms)});
-    const text = await r.text(), offered = r.headers.get("etag");
-    // An erasure or a change of retention goes on until it has its last answer.
-    if (path.includes("/members/") ? setUp.undoesRemovals && r.status === 428 : offered || r.status === 202)
-      return await api(setUp.isBalanced ? nextRunning(i) : i, method, path, body, r.status === 202 ? Math.max(ms, 30000) : ms, offered ?? tag);
-    return {status: r.status, ...(text ? JSON.parse(text) : {})};
+    const text = await r.text();
+    return {status: r.status, offered: r.headers.get("etag") ?? undefined, ...(text ? JSON.parse(text) : {})};
   } catch (e) { return {status: 0, message: String(e.cause ?? e)}; }
+}
+export async function api(i, method, path, body, ms = 40000, tag) {
+  const {offered, ...r} = await request(i, method, path, body, ms, tag);
+  // An erasure or a change of retention goes on until it has its last answer.
+  if (path.includes("/members/") ? setUp.undoesRemovals && r.status === 428 : offered || r.status === 202)
+    return api(setUp.isBalanced ? nextRunning(i) : i, method, path, body, r.status === 202 ? Math.max(ms, 30000) : ms, offered ?? tag);
+  return r;
 }
 export async function must(...a) {
   for (let k = 0; k < 60; k++, await sleep(300)) { const r = await api(...a); if (r.status >= 200 && r.status < 300) return r; }
@@ -147,7 +152,13 @@ export function tapped(user, urls, options = {}, frames = []) {
   class Tap extends WebSocket {
     constructor(url) {
       super(url);
-      this.addEventListener("message", e => this.onmessage && frames.push({...JSON.parse(e.data), at: now()}));
+      let pieces = "";
+      this.addEventListener("message", ({data}) => {
+        pieces += data.replace(/^[+=]/, "");
+        if (data[0] === "+") return;
+        if (this.onmessage) frames.push({...JSON.parse(pieces), at: now()});
+        pieces = "";
+      });
       this.addEventListener("close", e => frames.push({type: "close", code: e.code, at: now()}));
     }
   }
@@ -171,11 +182,7 @@ export function link(as, to = 1) {
 }
 
 // Nine nodes: n1 to n3 in zone a, n4 to n6 in b, and n7 to n9 in c.
-export async function zones() {
-  const all = range(9).map(i => i + 1);
-  await troupe("init", "c", ...all.map(i => `n${i}=127.0.0.1:${7400 + i}/${"abc"[(i - 1) / 3 | 0]}`));
-  fs.writeFileSync(`${DIR}/tidewire.secret`, SECRET, {mode: 0o600});
-  fs.writeFileSync(`${DIR}/tidewire.api-key`, KEY, {mode: 0o600});
-  all.forEach(start); await Promise.all(all.map(ready)); log("ready");
-  return all;
+export function zones() {
+  setUp.zoneOf = i => "abc"[(i - 1) / 3 | 0];
+  return cluster(9);
 }
