@@ -23,3 +23,21 @@ The changelog's 3,700 words of upgrade steps became one page. It says what to do
 
 **One word for each thing.** The manual says entity, replica, lease, partition and membership. The API and the logs still say `Kept`, seat, hold, cut
 and stay, since renaming them would break programs and scripts. The [glossary](../docs/glossary.md) maps one to the other.
+
+## Following it as a newcomer
+
+Each command was taken from its page, and run outside the checkout on a busy machine. Maven's local repository already had the dependencies.
+
+| From | What was followed | Result |
+| --- | --- | --- |
+| A clone of a `file://` URL | `bin/tidewire demo` | The page was served after 80 s, the build included |
+| The same | The chat on three nodes, a post between two of them, and the server API | It worked |
+| The same | The tutorial, with its kill | It printed what the tables say. Step 5 failed with Maven 3.8, which the page had ruled out, so it now gives a POM that works there too |
+| The release archive | The chat, hooks compiled by the manual's four commands, and the demo with the tools' archive | They worked. The erasures' examples had come to need a second step, which the page now shows |
+| Five nodes | The backup and the restore | All 40 rooms had their post. The log spoke of a loss ([D2180](bugs/D2180-the-log-words-a-restore-as-a-loss.md)) |
+| Three nodes of `b09d7e51` | The steps of the upgrade | All 30 rooms had their post and their member |
+
+`bin/verify release` passed its eight checks in 15 minutes, with Helm 4.2 to render and lint the chart. No image was built, and no pod ran on Kubernetes.
+
+The archive has no journal and no sources, so `bin/release` turns links to those into plain text. Shipping the journal would only have moved the dead
+links into it, and a link to a web page would need an address that the project does not have yet.
