@@ -16,15 +16,20 @@ final class Namespace implements AutoCloseable {
   /** Keeps the namespace alive until its input is closed. */
   private final Process holder;
 
+  /** A namespace of users costs the nodes the privileges that they would have without it. */
+  private final boolean needsUser;
+
   private int tables;
 
   Namespace() {
     String script = Tools.require("ip", "iproute2") + " link set lo up && echo ready && exec cat";
     String unshare = Tools.require("unshare", "util-linux");
-    holder =
-        Nursery.start(
-            new ProcessBuilder(unshare, "--map-root-user", "--net", "/bin/sh", "-c", script)
-                .redirectErrorStream(true));
+    needsUser = !mayUnshare(unshare);
+    var words = new ArrayList<>(List.of(unshare, "--net", "/bin/sh", "-c", script));
+    if (needsUser) {
+      words.add(1, "--map-root-user");
+    }
+    holder = Nursery.start(new ProcessBuilder(words).redirectErrorStream(true));
     try {
       String answer = holder.inputReader().readLine();
       if (!"ready".equals(answer) || networkOf("self").equals(networkOf("" + holder.pid()))) {
@@ -40,6 +45,15 @@ final class Namespace implements AutoCloseable {
     }
   }
 
+  private static boolean mayUnshare(String unshare) {
+    var trial = new ProcessBuilder(unshare, "--net", "/bin/sh", "-c", ":");
+    return Nursery.start(trial.redirectError(ProcessBuilder.Redirect.DISCARD))
+            .onExit()
+            .join()
+            .exitValue()
+        == 0;
+  }
+
   /** The command that runs another inside. */
   List<String> inside(List<String> command) {
     if (!holder.isAlive()) {
@@ -47,7 +61,8 @@ final class Namespace implements AutoCloseable {
     }
     var words = new ArrayList<String>();
     words.addAll(List.of(nsenter, "--target", Long.toString(holder.pid())));
-    words.addAll(List.of("--user", "--net", "--preserve-credentials"));
+    words.addAll(
+        needsUser ? List.of("--user", "--net", "--preserve-credentials") : List.of("--net"));
     words.addAll(command);
     return words;
   }
