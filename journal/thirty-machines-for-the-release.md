@@ -94,3 +94,83 @@ Why the last were last (cores, rooms owned, and pauses in 1 s):
 We first blamed node 28's hand-over of its rooms, which began in the same second. It had moved only about 60 of them.
 
 **The audit failed,** on 100 lost peers that no event explains, and on what follows from those: 434,000 deliveries missed by clients that were not live at the end, 477,000 signals after over 5 s, and wrong watchers of presence. It counted 6 deliveries as lost. The one example is a client of node 11 that got neither a post nor a signal for 27 s, was then dismissed, and was not back at the end. The run was not read back. The survivors carried 260,000 posts a second, against about 170,000 in run 10.
+
+## Run 13: the survivors carry the load
+
+At `c8bd6293`. A node now favours its network's thread when that is late, a full owner's refusals are made at the gateways, a seat syncs once for each beat, and clerks leave slow nodes. Of 42 machines the twelve worst in training were left out. The hosts took 11% of all cores in calm, as in run 12, and up to 4.2 from one machine.
+
+Seconds until so many of the machines had finished:
+
+| | Limit | Half | 90% | The last |
+| --- | --- | --- | --- | --- |
+| Set-up: memberships | 2.1 | 50.9 | 51.0 | 51.5 |
+| Set-up: rooms | 0.1 | 4.5 | 6.6 | 7.9 |
+| Set-up: sessions | 0.4 | 33.0 | 38.1 | 39.5 |
+| One death: noticed | 3.0 | 3.0 | 3.1 | 3.1 |
+| One death: rooms run | 3.0 | 4.0 | 4.0 | 4.0 |
+| One death: clients live | 3.0 | 5.0 | 6.0 | 6.0 |
+| One death: repair | 60.7 | 85.0 | not in time | not in time |
+| 10 deaths: noticed | 3.0 | 3.3 | 3.6 | 4.1 |
+| 10 deaths: rooms run | 3.1 | 8.0 | 10.0 | 10.0 |
+| 10 deaths: clients live | 3.6 | 31.0 | 46.0 | 47.0 |
+| 10 deaths: repair | 76.1 | not in time | not in time | not in time |
+
+Requests, in milliseconds, as typical/slowest 1%:
+
+| | Posts back at their authors, a second | µs of CPU a post (limit 17) | A post | Its limit: two echoes and a sync | An echo | A sign-in | A join or leave |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Calm | 398,542 | 234 | 44.3/295 | 8.7 | 3.85/32.7 | 29.3/180 | 200/938 |
+| One death: until clients are live | 391,053 | 314 | 81.4/3.15k | 9.63 | 4.32/27.5 | 477/1.14k | 346/2.56k |
+| One death: afterwards | 392,024 | 259 | 57.3/975 | 9.84 | 4.42/38.9 | 37.4/446 | 264/1.82k |
+| 10 deaths: until clients are live | 275,938 | 370 | 416/9.63k | 9.89 | 4.45/30.6 | 975/6.49k | 1.53k/3.1k |
+| 10 deaths: afterwards | 370,152 | 296 | 514/4.33k | 8.18 | 3.59/22.4 | 367/1.93k | 1.84k/3.16k |
+
+The cores' time, up to the 90%:
+
+| | Computing | Collecting | Compiling | Disk | Sending | Outside the JVM | Stolen | Idle, disk awaited | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Set-up: memberships | 21% | 1% | 6% | 1% | 3% | 8% | 10% | 4% | 47% |
+| Set-up: rooms | 18% | 1% | 3% | 1% | 2% | 7% | 11% | 2% | 54% |
+| Set-up: sessions | 28% | 6% | 3% | 3% | 2% | 7% | 9% | 3% | 40% |
+| Calm | 32% | 2% | 1% | 2% | 3% | 8% | 11% | 3% | 38% |
+| One death: until clients are live | 44% | 2% | 2% | 2% | 4% | 9% | 9% | 2% | 26% |
+| One death: afterwards | 35% | 2% | 1% | 3% | 3% | 9% | 12% | 3% | 31% |
+| 10 deaths: until clients are live | 50% | 9% | 1% | 4% | 3% | 8% | 6% | 1% | 16% |
+| 10 deaths: afterwards | 48% | 12% | 1% | 8% | 4% | 9% | 3% | 1% | 14% |
+
+Milliseconds that work waited on the median machine, for:
+
+| | A worker | The network's loop | The log's thread | The names' thread | The state's thread | The store's commit | The store's read | A sync | A core, summed over threads, in 1 s | Pauses, in 1 s | The longest pause |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Set-up: memberships | 0.37 | 0.98 | 3.15 | 0.07 | 0.86 | 5.18 | 0.12 | 0.41 | 714 | 14.1 | 34.1 |
+| Set-up: rooms | 0.24 | 0.63 | 1.78 | 0.42 | 0.01 | 3.29 | 0 | 0.14 | 434 | 16.8 | 31.3 |
+| Set-up: sessions | 0.22 | 0.98 | 0.36 | 0.58 | 1.25 | 0 | 0.5 | 0 | 2.2k | 54.8 | 820 |
+| Calm | 0.4 | 1.17 | 0.59 | 0.32 | 0.57 | 5.28 | 0.73 | 0.43 | 2.43k | 15.7 | 28.2 |
+| One death: until clients are live | 1.7 | 2.39 | 1.08 | 1.38 | 1.48 | 7 | 4.67 | 0.33 | 6.42k | 31.7 | 52.3 |
+| One death: afterwards | 1.14 | 1.7 | 0.7 | 0.81 | 0.78 | 6.95 | 1.64 | 0.64 | 4.59k | 18.7 | 46.5 |
+| 10 deaths: until clients are live | 44.7 | 3.84 | 2.43 | 2.57 | 2.08 | 28.2 | 30.9 | 0.41 | 10.7k | 57.5 | 125 |
+| 10 deaths: afterwards | 15.8 | 3.24 | 2.13 | 1.35 | 4.09 | 36.6 | 14.7 | 0.17 | 13.4k | 50.9 | 87.6 |
+
+Why the last were last (cores, rooms owned, and pauses in 1 s):
+
+| | The last tenth | They had | All had |
+| --- | --- | --- | --- |
+| Set-up: memberships | 12, 2, 16 | 2.2 stolen, 2.7 busy, 2.2 idle, 348 rooms, 24 ms paused | 0.4 stolen, 2.5 busy, 3.8 idle, 1.91k rooms, 14 ms paused |
+| Set-up: rooms | 12, 2, 16 | 3.5 stolen, 2.4 busy, 1.3 idle, 63.5k rooms, 33 ms paused | 0.5 stolen, 1.9 busy, 4.6 idle, 66.7k rooms, 17 ms paused |
+| Set-up: sessions | 8, 16, 2 | 2.2 stolen, 3.4 busy, 1.7 idle, 66.7k rooms, 55 ms paused | 0.4 stolen, 3.3 busy, 3.3 idle, 66.7k rooms, 55 ms paused |
+| One death: rooms run | 27, 28, 29 | 2.1 stolen, 4.0 busy, 1.2 idle, 69k rooms, 46 ms paused | 0.6 stolen, 4.4 busy, 1.9 idle, 69k rooms, 29 ms paused |
+| One death: clients live | 16, 24, 27 | 2.0 stolen, 4.3 busy, 0.9 idle, 69k rooms, 49 ms paused | 0.5 stolen, 4.2 busy, 1.8 idle, 69k rooms, 32 ms paused |
+| One death: repair | 23, 25, 27 | 1.0 stolen, 3.5 busy, 2.3 idle, 69k rooms, 22 ms paused | 0.8 stolen, 3.5 busy, 2.3 idle, 69k rooms, 20 ms paused |
+| 10 deaths: rooms run | 20, 29 | 0.1 stolen, 5.9 busy, 1.2 idle, 104k rooms, 71 ms paused | 0.4 stolen, 5.7 busy, 1.1 idle, 105k rooms, 70 ms paused |
+| 10 deaths: clients live | 23, 19 | 0.9 stolen, 5.6 busy, 0.7 idle, 105k rooms, 74 ms paused | 0.5 stolen, 5.4 busy, 1.3 idle, 105k rooms, 58 ms paused |
+| Calm: the typical post | 6, 3, 18 | 1.5 stolen, 3.6 busy, 1.8 idle, 66.7k rooms, 26 ms paused | 0.6 stolen, 3.1 busy, 2.8 idle, 66.7k rooms, 16 ms paused |
+
+**No stream between live nodes ended, and nothing was missed, lost or unaudited in 1.8 billion deliveries.** The survivors accepted 354,000 to 396,000 posts a second from 30 s after the zone. By the audit the last displaced client was live after 48.6 s, and the last of all after 89 s. Three nodes that lost 1 to 1.4 cores took 46 s, and most others about 30. The run was not read back.
+
+The audit failed on three findings. A copy of it printed every case:
+
+| Counted | Trace |
+| --- | --- |
+| 148,233 signals after over 5 s | All but a few dozen came in one burst, 5.2 to 5.7 s after the zone, on nodes 14, 5 and 13. Their streams had ended at 3.1 s. The relays' grace then ran out, and the signals waited behind the crowd's sign-ins |
+| 495 sign-ins of over 5 s | 424 were on node 15 in its last 10 s, when it saved its clients and its host took four cores. 56 came between 11 and 78 s after the zone, most on the slowest nodes |
+| 26 `NO_CONNECTION` that no event explains | They came 10 to 12 s after the zone, to clients that were still signing in. The eight that we looked at had come from node 15 |
