@@ -62,7 +62,8 @@ final class OpenStream implements Stream {
   private long sentAt;
   private long heardAt;
   private long heardAtLastTick;
-  private volatile int silentTicks;
+  private long tickedAt;
+  private volatile long silence;
   private long answeredAt;
   private long warnedAt;
   private boolean isWarned;
@@ -403,7 +404,7 @@ final class OpenStream implements Stream {
     if (!isOpen()) {
       return;
     }
-    countSilence();
+    countSilence(now);
     pacer.tick(now, stamp, streams, beat);
     flushedInLastTick = now - sentAt < Timing.TICK;
     if (now - sentAt >= Timing.PING || (!flushedInLastTick && hasBytesToSend())) {
@@ -444,15 +445,18 @@ final class OpenStream implements Stream {
 
   @Override
   public boolean isFallingSilent() {
-    return silentTicks >= Timing.LONG_SILENCE / Timing.TICK / 2;
+    return silence >= Timing.LONG_SILENCE / 2;
   }
 
-  /** In ticks, so that this node's own pause does not count. */
-  private void countSilence() {
-    int ticks = heardAt == heardAtLastTick ? silentTicks + 1 : 0;
-    silentTicks = ticks;
+  /** A tick that is late counts in full, but this node's own stall does not. */
+  private void countSilence(long now) {
+    long before = silence;
+    long passed = Math.clamp(now - tickedAt, Timing.TICK, Timing.STALL);
+    long after = heardAt == heardAtLastTick ? before + passed : 0;
+    silence = after;
     heardAtLastTick = heardAt;
-    if (ticks == Timing.LONG_SILENCE / Timing.TICK) {
+    tickedAt = now;
+    if (before < Timing.LONG_SILENCE && after >= Timing.LONG_SILENCE) {
       Arrays.stream(receivers).filter(Objects::nonNull).forEach(Receiver::onLongSilence);
     }
   }

@@ -257,7 +257,7 @@ public final class StreamManager implements Streams {
     network.schedule(Timing.TICK, this::tick);
     long now = network.nanoTime();
     // After a stall of this node all peers seem silent, until what they sent has been read.
-    excusedSilence = !excusedSilence && now - tickedAt > 3 * Timing.TICK;
+    excusedSilence = !excusedSilence && now - tickedAt > Timing.STALL;
     tickedAt = now;
     int streams = openStreams.all().size();
     beat = Pacer.beatAmong(streams, network.isShortOfCores());

@@ -7,6 +7,9 @@ public final class Timing {
   /** How often the deadlines below are checked. */
   public static final long TICK = 50 * MILLISECOND;
 
+  /** If more time passes between two ticks, this node has stalled. */
+  static final long STALL = 3 * TICK;
+
   /** A peer that was sent nothing for this long gets a ping at the next tick: one in 250 ms. */
   public static final long PING = 225 * MILLISECOND;
 

@@ -182,9 +182,11 @@ public final class TopicLinks {
   public boolean areSeveralSilent() {
     int silent = 0;
     for (Link link : byNode.values()) {
-      silent += link instanceof StreamLink other && other.isFallingSilent() ? 1 : 0;
+      if (link instanceof StreamLink other && other.isFallingSilent() && ++silent > 1) {
+        return true;
+      }
     }
-    return silent > 1;
+    return false;
   }
 
   /** How many {@link #nodes} there are. */

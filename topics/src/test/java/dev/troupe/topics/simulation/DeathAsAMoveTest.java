@@ -54,4 +54,17 @@ class DeathAsAMoveTest {
 
     assertThat(ada.transcript()).startsWith("Live", "hello", "Suspended");
   }
+
+  /** R2123. */
+  @Test
+  void alsoOnANodeWhoseTimersAreLate() {
+    cluster.machine(1).crash();
+    cluster.machine(3).crash();
+    for (int round = 0; round < 25; round++) {
+      cluster.machine(2).node().pause(ofMillis(99));
+      cluster.simulation().runFor(ofMillis(100));
+    }
+
+    assertThat(ada.transcript()).startsWith("Live", "hello", "Suspended");
+  }
 }

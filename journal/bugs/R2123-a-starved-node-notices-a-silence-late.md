@@ -1,0 +1,9 @@
+# R2123. A starved node notices a long silence late, or not at all
+
+**Found by** the thirteenth run on thirty machines, in which 148,000 signals came 5.25 to 5.7 s after the zone's death. Node 19, which had lost three cores, had counted 28 ticks of silence when its streams ended, and the others 57. It began to tell its subscribers over a second after them. That the late signals were this node's is inferred.
+
+**Cause.** A long silence was 45 ticks, so that a node's own pause would not count. But each tick is due 50 ms after the last has run, and on a loop that is behind they come at half the rate.
+
+**Fix.** A tick counts for the time since the last, up to 150 ms.
+
+**Test.** `DeathAsAMoveTest#alsoOnANodeWhoseTimersAreLate`, which failed before. A starved node still needs about two seconds to tell a zone's subscribers.
