@@ -1,6 +1,7 @@
 package dev.troupe.node.stall;
 
 import dev.troupe.cluster.protocol.Loop;
+import dev.troupe.process.schedule.Favour;
 import dev.troupe.process.schedule.LoopThread;
 import java.time.Duration;
 import java.util.Optional;

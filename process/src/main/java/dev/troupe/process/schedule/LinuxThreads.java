@@ -168,6 +168,12 @@ final class LinuxThreads {
     return BitSet.valueOf(buffer.toArray(JAVA_LONG));
   }
 
+  /** How long it has ever waited for a core, or 0 if the kernel does not count that. */
+  static long waitedNanos(int id) {
+    String[] counts = read(id, "schedstat").split(" ", 3);
+    return counts.length < 3 ? 0 : Long.parseLong(counts[1]);
+  }
+
   private static String read(int id, String file) {
     try {
       return Files.readString(Path.of(FOLDER, "" + id, file), StandardCharsets.ISO_8859_1);

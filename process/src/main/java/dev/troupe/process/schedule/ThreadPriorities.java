@@ -2,6 +2,8 @@ package dev.troupe.process.schedule;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -91,12 +93,26 @@ public final class ThreadPriorities {
    * again. It takes {@code CAP_SYS_NICE}, and does nothing without.
    */
   public static void favour(int id, boolean isFavoured) {
-    ifSupported(
-        () -> {
-          int ordinary = LinuxThreads.niceness(LinuxThreads.idOfCaller());
-          LinuxThreads.passNoFavourOn(id);
-          LinuxThreads.setNiceness(id, isFavoured ? ordinary - FAVOUR : ordinary);
-        });
+    ifSupported(() -> favour(id, isFavoured, LinuxThreads.niceness(LinuxThreads.idOfCaller())));
+  }
+
+  /** The same for the caller's own share, which it must now have at the usual size. */
+  static Favour.Share shareOfCaller() {
+    var ordinary = new AtomicInteger();
+    ifSupported(() -> ordinary.set(LinuxThreads.niceness(LinuxThreads.idOfCaller())));
+    return isLarge -> ifSupported(() -> favour(LinuxThreads.idOfCaller(), isLarge, ordinary.get()));
+  }
+
+  private static void favour(int id, boolean isFavoured, int ordinary) {
+    LinuxThreads.passNoFavourOn(id);
+    LinuxThreads.setNiceness(id, isFavoured ? ordinary - FAVOUR : ordinary);
+  }
+
+  /** How long the caller has ever been ready to run but without a core, or 0 if that is unknown. */
+  static long waitedNanosOfCaller() {
+    var waited = new AtomicLong();
+    ifSupported(() -> waited.set(LinuxThreads.waitedNanos(LinuxThreads.idOfCaller())));
+    return waited.get();
   }
 
   private static List<Integer> idsOf(String namePattern) {

@@ -1,4 +1,4 @@
-package dev.troupe.node.stall;
+package dev.troupe.process.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.troupe.node.stall;
+package dev.troupe.process.schedule;
 
 import java.time.Duration;
 
@@ -7,7 +7,7 @@ import java.time.Duration;
  * waits for one. No other thread can take its work over, and a loop that stays behind loses the
  * node its streams and its leases. At other times that share would only unbalance the cores.
  */
-final class Favour {
+public final class Favour {
   private static final long BEHIND = Duration.ofMillis(10).toNanos();
 
   /** It has waited for a core for one part of so many of the time. */
@@ -22,7 +22,8 @@ final class Favour {
   private static final int LOOKS_UNTIL_STARVED = 2;
 
   /** Changes the thread's share. */
-  interface Share {
+  public interface Share {
+    /** Makes it larger than that of others, or the same again. */
     void setLarge(boolean isLarge);
   }
 
@@ -33,7 +34,8 @@ final class Favour {
   private boolean isOn;
   private int looksFarBehind;
 
-  Favour(Share share, long now, long waited) {
+  /** The arguments are as for {@link #look}. */
+  public Favour(Share share, long now, long waited) {
     this.share = share;
     lookedAt = now;
     waitedBefore = waited;
@@ -45,7 +47,7 @@ final class Favour {
    * @param waited how long the thread has ever waited for a core
    * @param delay how long a task takes to pass its queue
    */
-  void look(long now, long waited, long delay) {
+  public void look(long now, long waited, long delay) {
     boolean isNeeded =
         delay >= BEHIND && STARVED_ONE_IN * (waited - waitedBefore) >= now - lookedAt;
     lookedAt = now;
@@ -56,11 +58,12 @@ final class Favour {
   }
 
   /** Whether it stays far behind for want of a core, as it does where no share can be changed. */
-  boolean isStarved() {
+  public boolean isStarved() {
     return looksFarBehind >= LOOKS_UNTIL_STARVED;
   }
 
-  void end() {
+  /** The share is the usual one again. */
+  public void end() {
     set(false);
   }
 
