@@ -34,7 +34,7 @@ final class GroupCommit {
   GroupCommit(Host<?> host) {
     this.host = host;
     pausedUntil = host.nanoTime();
-    lead = new BeatLead(host::beatNanos, 100);
+    lead = new BeatLead(host::beatNanos, 100, 0.5);
   }
 
   /** Thread-safe. */

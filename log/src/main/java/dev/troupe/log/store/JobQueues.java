@@ -63,7 +63,7 @@ final class JobQueues {
   private long gathersUntil;
 
   JobQueues(LongSupplier nanoTime, LongSupplier beatNanos) {
-    lead = new BeatLead(beatNanos, 10);
+    lead = new BeatLead(beatNanos, 10, 1);
     this.nanoTime = nanoTime;
     gathersUntil = pausedUntil = lastBatchAt = nanoTime.getAsLong();
     lastCommitAt = lastBatchAt - QUIET_AFTER_NANOS;

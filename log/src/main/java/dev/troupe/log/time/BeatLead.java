@@ -18,6 +18,7 @@ public final class BeatLead {
 
   private final LongSupplier beatNanos;
   private final int batchesAMiss;
+  private final double mostBeats;
   private long leadNanos = 3 * STEP_NANOS;
 
   /** The beat of the batch that is to begin next. */
@@ -26,8 +27,12 @@ public final class BeatLead {
   /** That of the batch that is running. */
   private @Nullable Long meantFor;
 
-  /** About one in {@code batchesAMiss} ends too late. */
-  public BeatLead(LongSupplier beatNanos, int batchesAMiss) {
+  /**
+   * About one in {@code batchesAMiss} ends too late, unless that takes a lead of over {@code
+   * mostBeats}.
+   */
+  public BeatLead(LongSupplier beatNanos, int batchesAMiss, double mostBeats) {
+    this.mostBeats = mostBeats;
     this.beatNanos = beatNanos;
     this.batchesAMiss = batchesAMiss;
   }
@@ -40,7 +45,7 @@ public final class BeatLead {
   /** Returns when the next batch should begin. That is for a later beat than the last one's. */
   public long planNext(long now) {
     long beat = Math.max(beatNanos.getAsLong(), SHORTEST_BEAT_NANOS);
-    leadNanos = Math.min(leadNanos, beat);
+    leadNanos = Math.min(leadNanos, (long) (mostBeats * beat));
     long soonest = now + leadNanos;
     if (meantFor != null && soonest - meantFor < 0) {
       soonest = meantFor;
