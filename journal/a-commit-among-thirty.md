@@ -44,14 +44,22 @@ The writer ended after 10 ms in run 12.
 
 Messages leave on the streams' beat, which is 5 ms among thirty. The writer synced up to 500 times a second, and its answers then waited. On a beat of 3 ms or more, it and the holder now run one batch that ends just before each, and both threads nap between. `BeatLead` learns how early to begin: the holder misses one beat in a hundred, and the writer one in ten.
 
-Four nodes of two cores had their beat forced to 5 ms, at 3,600 posts a second each. Each ran once, and the second also has the writer's 250 ms.
+Four nodes of two cores had their beat forced to 5 ms, at about 3,600 posts a second each. Each ran once, and the second also has the writer's 250 ms.
 
 | | Cores of a node | The store's threads | The holder's | A post: p50; p99, ms |
 | --- | --- | --- | --- | --- |
 | The two threads | 0.74 | 0.12 | 0.07 | 16.8; 35.3 |
 | and one batch for each beat | 0.61 | 0.07 | 0.04 | 16.9; 36.4 |
 
+Run 13 on thirty machines had this and the hedges below, beside others' changes. In calm a post took 44 ms and its slowest 1% 295, beside an echo of 3.9 and 33. The holder's thread took 0.19 cores, and a disk had about 850 writes a second. Both leads grew to a whole beat on noisy machines, so the holder's is now half a beat at most. That was not measured.
+
+**Not built: the same in a recovery of a small cluster,** whose streams then keep to 5 ms too. By the profile of `zone` it would spare 3% of the cores, which is less than its runs differ.
+
 **Not built: one phase for all nodes' beats.** An answer would be ready about when the next beat comes, so many would wait for a whole one.
+
+## The writer starves next
+
+In run 13, 45 s after the zone, the merges filled some survivors' cores. Their writers then got a quarter of a core, as any ready thread did, and their commits were 250 to 600 ms old beside a sync of 0.2. Every holder so had a backlog of 800 ms, and refused posts. The writer now gets a larger share of the cores, as the loops do, while its rounds take 10 ms and it waits for a core for a quarter of the time. That takes `CAP_SYS_NICE`. When this was written, only a test had shown that the share changes.
 
 ## Who stands in for a slow seat
 
