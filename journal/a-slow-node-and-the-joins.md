@@ -22,6 +22,21 @@ Those are averages of queue lengths, and a read's time is the open reads over th
 
 An announced pass is an ordinary one that pauses before its commit, so it needs no new rule. If the change never comes, the record is committed as it was after 2 s.
 
+The last run before these changes and the first with them differ in much else, and in their hosts:
+
+| Thirty machines, in calm | Before | After |
+| --- | --- | --- |
+| A post, p50 and p99 | 54 and 1,470 ms | 44 and 295 ms |
+| A join or a leave | 332 and 2,740 ms | 200 and 938 ms |
+| Logged changes without an answer | 190 | 38, all in one node's starved seconds |
+| Warnings that a change waits for a lease | 28 | 0 |
+| The set-up's memberships | 56 s | 51 s |
+| Presence at the end of the run | Wrong | Right |
+
+**A clerk does not get off a node that is starved outright.** In that run one node asked for ten moves in 7 s, and its two clerks seem to have left only as it recovered. By reading, a move holds a clerk's mail back for a second at most, and there a change took longer, so the work never ended. A clerk that refused new work while it leaves would get away, at the price of refusals. That was not built. In the set-up no clerk moved, and the longest queues were at the slowest homes of the lists, with up to 91,000 entries.
+
+**Checked by** 9,000 seeds of `ClerkScenarioTest`, a third with announcements, and 170 fresh seeds of `SimulatedMembershipsTest` on four to seven nodes. Those had announcements and kills of wardens added for the run. The first such search failed at its 21st seed, since the wardens' supervisor allowed one restart in 5 s. It now allows five in a minute.
+
 ## Where a change's time goes
 
 Medians of one local node, with timers at each step, in a run where a post took 8 to 15 ms:

@@ -14,7 +14,7 @@
 
 Nothing else can stand in for it. That build stored a user's rooms in `rooms/USER`, `members/ROOM` and `left/USER`, and a removal took its rows out of the first two and wrote nothing to the third. A room's log names only authors. So the folder is the same, but for counters that name no key, whether the user was in room A or in room B. A gap for one of them would be false in the other history, and a gap for both would tell the user of a room that it was never in. Only a signal that names no room can be right in both, which is `stays_forgotten`. That build's `docs/protocol.md` promised no posts "when others removed the user", and it was never released.
 
-In two later runs 1 of 300 pairs was such a stay, and no other lacked a gap. To give it one, the client would have to be told of every room that exists. From `b09d7e51` there was none.
+In three later runs 1, 1 and 5 of 300 pairs were such stays, and no other lacked a gap. To give it one, the client would have to be told of every room that exists. From `b09d7e51` there was none.
 
 **Test.** `MissedStaysTest#aRoomBeginsWithAGapIfAStayInItIsForgotten`, and the tests of the conversion.
 

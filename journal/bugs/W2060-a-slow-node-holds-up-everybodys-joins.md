@@ -8,6 +8,8 @@
 
 **Fix.** `ClerkMoves` compares its node with others while promises are slow, and moves the clerks away. The least window of `JoinLine` grows with the cluster, since a node has so many fewer clerks.
 
+**What is left.** A move ends only when the clerk has finished its work while its mail is held back for a second. So it helps on a slow node, and [not on one that is starved](../a-slow-node-and-the-joins.md).
+
 **Test.** `ClerkMovesTest`, and `ClerkTest#aSlowNodeOfALargeClusterTakesItsOrdinaryFlowOfJoins`. Both failed before.
 
 **Cost.** Two reads a second and one probe, only on a node whose promises take over 100 ms. Changes wait for about a second while their clerk moves.

@@ -6,6 +6,6 @@
 
 **Fix.** A request waits only for the lessees that are owed its own revisions. Up to four batches with ends are under way to each set.
 
-**Test.** `LeasesTest#anEndDoesNotWaitForASlowNodeThatHoldsOnlyOtherUsers`.
+**Test.** `LeasesTest#anEndDoesNotWaitForASlowNodeThatHoldsOnlyOtherUsers`. It fails with the planted bug `lease-awaits-everybody`, which restores the old wait.
 
 **Cost.** A crowd of leaves goes in up to four times as many batches.
