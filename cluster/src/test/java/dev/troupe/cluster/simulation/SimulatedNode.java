@@ -38,6 +38,7 @@ public final class SimulatedNode implements Hosts {
   private boolean running = true;
   private long stillSince;
   private long pausedUntil;
+  private long signalsWaitUntil;
 
   SimulatedNode(Simulation simulation, Machine machine, Member member) {
     this.simulation = simulation;
@@ -172,6 +173,15 @@ public final class SimulatedNode implements Hosts {
   /** Runs none of one protocol's steps for a while, as if the last had taken so long. */
   public void holdUp(String protocol, Duration duration) {
     Objects.requireNonNull(hosts.get(protocol)).thread.holdUp(duration);
+  }
+
+  /** Signals that are made meanwhile wait in line for its end, as behind a crowd of others. */
+  public void holdUpSignals(Duration duration) {
+    signalsWaitUntil = simulation.now() + duration.toNanos();
+  }
+
+  long waitOfSignals() {
+    return Math.max(0, signalsWaitUntil - simulation.now());
   }
 
   long pauseLeft() {

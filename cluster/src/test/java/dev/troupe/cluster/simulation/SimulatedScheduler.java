@@ -48,7 +48,9 @@ final class SimulatedScheduler implements TaskScheduler {
       soon(() -> start(task));
     } else {
       Duration longest = priority == Priority.RECOVERY && isUnlucky ? BEHIND_A_CROWD : LATE;
-      simulation.timeline.after(simulation.between(SOON, longest), () -> soon(() -> start(task)));
+      long held = priority == Priority.SIGNAL ? node.waitOfSignals() : 0;
+      long delay = held > 0 ? held : simulation.between(SOON, longest);
+      simulation.timeline.after(delay, () -> soon(() -> start(task)));
     }
   }
 

@@ -134,12 +134,10 @@ public final class RelayKind {
 
   /**
    * Whether the readers of a silent owner need not be told at once. Only a durable topic goes on in
-   * its epoch, and several silent nodes may be a cut. Too many readers could not be told in time.
+   * its epoch. Too many readers could not be told in time.
    */
   boolean mayAwaitNextOwner() {
-    return links.isDurable(name)
-        && !links.areSeveralSilent()
-        && table.subscriberCount() <= MOST_TOLD_LATE * links.count();
+    return links.isDurable(name) && table.subscriberCount() <= MOST_TOLD_LATE * links.count();
   }
 
   Update<Object> open(String id, TopicEntry entry) {

@@ -3,6 +3,7 @@ package dev.troupe.topics.relay;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.process.spi.DeliveryEngine;
+import dev.troupe.topics.time.TopicTiming;
 import dev.troupe.topics.wire.FrameBatch;
 import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.TopicEntry;
@@ -90,9 +91,19 @@ public final class RelayTable {
     tell(WorkClass.SIGNAL, relay -> relay.link() == link, relay -> relay.onEnded(link), 0);
   }
 
-  /** The same for a link that will probably end. */
-  public void onLongSilence(Link link) {
-    tell(WorkClass.SIGNAL, relay -> relay.link() == link, relay -> relay.onLongSilence(link), 0);
+  /**
+   * The same for a link that will probably end. That may take a second or two, so their patience
+   * counts from now.
+   *
+   * @param isAlone whether no other is silent. Several silent nodes may be a cut
+   */
+  public void onLongSilence(Link link, boolean isAlone) {
+    long patientUntil = engine.nanoTime() + (isAlone ? TopicTiming.AWAIT_NEXT_OWNER : 0);
+    tell(
+        WorkClass.SIGNAL,
+        relay -> relay.link() == link,
+        relay -> relay.onLongSilence(link, patientUntil),
+        0);
   }
 
   /** Tells the relays that have lost their owner on that node, on a worker. */

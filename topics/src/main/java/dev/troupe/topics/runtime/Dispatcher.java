@@ -95,7 +95,7 @@ record Dispatcher(
 
   @Override
   public void onLongSilence(Link link) {
-    relays.onLongSilence(link);
+    relays.onLongSilence(link, !links.areSeveralSilent());
   }
 
   @Override

@@ -55,6 +55,29 @@ class DeathAsAMoveTest {
     assertThat(ada.transcript()).startsWith("Live", "hello", "Suspended");
   }
 
+  /** R2124. The streams have ended when the relay hears of the silence. */
+  @Test
+  void alsoIfThatNewsIsHeldUp() {
+    cluster.simulation().machines().forEach(it -> LogDisk.of(it).become(Condition.NOT_SYNCING));
+    cluster.machine(1).crash();
+    cluster.machine(3).crash();
+    cluster.machine(2).node().holdUpSignals(ofMillis(3100));
+    cluster.simulation().runFor(ofMillis(3300));
+
+    assertThat(ada.transcript()).containsExactly("Live", "hello", "Suspended");
+  }
+
+  /** R2124. */
+  @Test
+  void theWaitForTheNextOwnerCountsFromTheSilence() {
+    cluster.simulation().machines().forEach(it -> LogDisk.of(it).become(Condition.NOT_SYNCING));
+    cluster.machine(1).crash();
+    cluster.machine(2).node().holdUpSignals(ofMillis(2700));
+    cluster.simulation().runFor(ofMillis(3600));
+
+    assertThat(ada.transcript()).containsExactly("Live", "hello", "Suspended");
+  }
+
   /** R2123. */
   @Test
   void alsoOnANodeWhoseTimersAreLate() {
