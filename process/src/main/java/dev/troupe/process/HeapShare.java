@@ -22,7 +22,7 @@ public enum HeapShare {
    * The unread messages of a protocol: that of names, shared state, the logs' seats or their
    * holder.
    */
-  PROTOCOL_INBOX(1 / 64.0, 4),
+  PROTOCOL_INBOX(1 / 72.0, 4),
 
   /** Durable messages on their way to disk. */
   DURABLE_WRITES(1 / 32.0, 1),
