@@ -17,6 +17,8 @@
 | A busy node's door closed at a wait of 0.37 s ([T2095](bugs/T2095-a-busy-nodes-door-closes-at-a-short-wait.md)) | Its places follow its rate in calm | Not measured by itself |
 | A starved node's network loop fell behind, its streams ended, and all that rested on them was done again ([O2093](bugs/O2093-a-starved-network-loop-ends-its-streams.md)) | That loop goes first | See below |
 
+**Run 13** had all but T2095 and T2092's last form, and other changes to the store and the recovery. No stream ended. After the zone the survivors carried 89 to 99% of the load, and the last was back after 49 s.
+
 **Not chosen: reading no keys at an opening.** Three posts in four bring a position, and would need none. But a program that takes a fresh position for each try would then be published twice, and only after a failure.
 
 **Not chosen: a window at the gateway that follows the receipts' delay.** It would see every queue on the way. But it takes a slow hook or one slow topic for a full node, and a window of so many seconds of the rate shrinks for ever if the way itself is longer. The owner knows which it is, so it says so.
