@@ -14,6 +14,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Quiet rooms](quiet-rooms.md): entities that start on demand after a death, and a restarted node's share.
 - [A recovery that does less](a-recovery-that-does-less.md): what a death costs, the cache, and what each change gained.
 - [A death as a move](a-death-as-a-move.md): leases that are short while they are prompt, and subscribers that are not told.
+- [Priorities in a recovery](priorities-in-a-recovery.md): the compiler, the thread that keeps a node in, and flags that did not pay.
 - [Workers serve the sockets](workers-serve-the-sockets.md): event loops that belong to no thread, against NATS, Pekko and Erlang.
 - [Bounding mailboxes](bounding-mailboxes.md): why the receiver dies, and not the message.
 - [Supervising many children](supervising-many-children.md): why there are two types of supervisor.

@@ -98,7 +98,7 @@ A recovery made 420 optimised methods, a quarter of them again after 88 traps. M
 | `AOTCompileEagerly` | As many first compilations in the recovery |
 | **A niceness of 19 from the kill on** | All were live after 6.5 s, with a worst second of 324 ms. Without it, and with a profiler on one node, 8.2 s and 668 ms |
 
-So the compiler is set aside while a crowd is less than six seconds old. That takes `CAP_SYS_NICE`, since an ordinary process cannot take a niceness back, and a compiler that is starved for good can keep a cold node overloaded. **The gate and thirty machines run as root and so have it. A pod has it only if it is given it.**
+So the compiler is set aside while a crowd is less than six seconds old. That takes `CAP_SYS_NICE`, since an ordinary process cannot take a niceness back, and a compiler that is starved for good can keep a cold node overloaded. **Thirty machines run as root and so have it. The gate's isolated nodes [did not until later](priorities-in-a-recovery.md). A pod has it only if it is given it.**
 
 ### The collector
 

@@ -2,10 +2,9 @@
 
 **Found by** the search for bugs at `fd9fed19`, under the benchmark's load.
 
-**Still open.** [A recovery that does less](../a-recovery-that-does-less.md) has the newest figures.
+**Still open,** where the survivors have no cores to spare. In single runs of the gate a death took 4.0 s, one of five 6.9 s, a zone 8.3 s and a partition 6.6 to 7.1 s from the heal, and all passed their audits. `dense-death` took 10.3 s, and failed on 104 posts that were refused 10 s after the death. On thirty machines a death took 6 s, and a zone 48.6 s, with half of the machines done at 31 s. [Priorities in a recovery](../priorities-in-a-recovery.md) says what was tried last.
 
-**Not fixed** for a lost zone on nodes of 3 cores. `zone-loss` [took 12.9 to 14.5 s](../what-is-left-for-a-recovery.md) after the door had been mended ([L440](L440-refusals-outlast-a-shortage.md)), and passed one run of three. The other two, on a starved host, failed on 10 refused posts and on 14 gaps, all in the last seconds of the recovery. Nothing was lost.
-The slowness shows only in real time and at full size. The false signal to plain subscribers is fixed.
+The slowness shows only in real time and at full size. The false signal to plain subscribers is fixed, and that to forwarders is not.
 
 **How it showed.** At full size `zone-loss` recovered in 20.6 and 25.2 s, and `two-deaths` and `partition` sometimes took over 10 s, so their audits failed. Clients that were signing in were also told `NO_CONNECTION` of healthy rooms, 1,400 and 8,500 times.
 
