@@ -196,7 +196,8 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [The last figures](the-last-figures.md): the main job beside its last version, and where every target stands.
 - [The gate with durable posts](the-gate-with-durable-posts.md): every run on the way out of the collapses.
 - [The gate with the new store](the-gate-with-the-new-store.md): every run since, and where a recovery's time goes.
-- [The gate with a death as a move](the-gate-with-a-death-as-a-move.md): the newest runs, with the peers and the shapes.
+- [The gate with a death as a move](the-gate-with-a-death-as-a-move.md): the next runs, with the peers and the shapes.
+- [The gate at the release](the-gate-at-the-release.md): the newest runs, and what stands in the way.
 - Past runs of [the benchmark](past-benchmark-runs.md), of [the fault checks](past-fault-runs.md), and [on many machines](runs-on-many-machines.md).
 
 ## After `3cbd999b`
