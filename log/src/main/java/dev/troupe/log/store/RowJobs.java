@@ -214,6 +214,11 @@ public final class RowJobs {
     private Stage stage = Stage.FREE;
     private volatile long lastSyncNanos = Long.MAX_VALUE;
 
+    /** How long the last sync of payloads has kept it from all but reads. */
+    private volatile long detourNanos;
+
+    private long syncBeganAt;
+
     /** The jobs whose results rest on a draft that is not written yet. */
     private final List<StripeQueues.Done> held = new ArrayList<>();
 
@@ -303,7 +308,7 @@ public final class RowJobs {
       long sliceNanos = queues.sliceNanos(readySince);
       entries.advance();
       entries.setSealsWhenRead(at == Stage.FREE);
-      Ran ran = queues.run(offer, entries, sliceNanos);
+      Ran ran = queues.run(offer, entries, StripeQueues.sliceBeside(detourNanos, sliceNanos));
       long sealedFrom = host.nanoTime();
       boolean maySealMore = seals && sealFor(entries, sliceNanos);
       Outcome outcome = write(entries, at, began - readySince);
@@ -321,6 +326,7 @@ public final class RowJobs {
           return new Outcome.Held(entries.changedShards(), sync);
         }
         sync.run();
+        detourNanos = Math.min(lastSyncNanos, LONGEST_OWN_SYNC_NANOS);
       }
       return at == Stage.SYNCED || (at == Stage.FREE && !entries.needsSync())
           ? new Outcome.Written(entries.writeChanges())
@@ -356,6 +362,9 @@ public final class RowJobs {
       List<StripeQueues.Done> ready = new ArrayList<>();
       switch (batch.outcome()) {
         case Outcome.Written(Entries.Written written) -> {
+          if (stage == Stage.SYNCED) {
+            detourNanos = host.nanoTime() - syncBeganAt;
+          }
           stage = Stage.FREE;
           syncs.onWritten(written);
           ready.addAll(held);
@@ -386,6 +395,7 @@ public final class RowJobs {
 
     private void beginSync(Runnable sync) {
       stage = Stage.SYNCING;
+      syncBeganAt = host.nanoTime();
       threads.run(
           _ -> {
             sync.run();

@@ -140,6 +140,14 @@ final class StripeQueues {
     return Math.clamp(way, SHORTEST_SLICE_NANOS, LONGEST_SLICE_NANOS);
   }
 
+  /**
+   * Each batch that files blocks is followed by a sync. With a slice that is short beside that,
+   * repairs would get far less than their part, and cost a sync for every few names.
+   */
+  static long sliceBeside(long syncNanos, long sliceNanos) {
+    return Math.clamp(syncNanos, sliceNanos, LONGEST_SLICE_NANOS);
+  }
+
   /** On the stripe's thread. */
   Ran run(List<List<Queued>> offer, Entries entries, long sliceNanos) {
     List<Done> done = new ArrayList<>();
