@@ -31,6 +31,19 @@ The restart drill of four nodes had all rooms live after 17.6 to 18.1 s in three
 
 **Why one source will do.** A merge must end with all that a majority agreed to under an earlier roster. The first seat has exactly that once its own merge has ended, and the seats that answered it serve no earlier roster again. It does not hold for the third copies of a group of three with a quorum of two, which are of the present roster, so those groups merge as before. `log-merge-from-one-voter` plants a merge from a seat that has only merged under an earlier roster.
 
+## On thirty machines
+
+Run 13 had the changes above. Half of the machines had repaired the death after 85 s, so **they gained almost nothing there.** On the four machines that were looked at, the heirs' merges had mostly ended 15 to 30 s after they began, but the blocks still came at about 400 names a second, with two cores idle. The zone's merges no longer made sign-ins take seconds, but still cost a tenth of the posts.
+
+A stripe's slice for repairs followed the way through the log's thread, which the holder's own thread had cut to under a millisecond. So each millisecond of repair was followed by a sync of 4 to 9 ms. Two more changes followed, and were made after that run:
+
+| Change | What it gains by itself |
+| --- | --- |
+| A slice is as long as the last sync has held the stripe up, at most 20 ms | An heir's own side on real files, with 5 ms a sync and 100 µs added to each job: 1,900 to 2,500 names a second for 1,150 to 1,400, in two runs each. With quick syncs, nothing |
+| With over ten seats in repair, the smaller parts hold for 3 s after each sign of full cores | Not measured |
+
+That model was three times as quick as the real heirs, so something else holds them too. One suspect is the window of transfers, which all sources share: one starved source shrinks it to 512 kB for all.
+
 ## Options that lost
 
 | Option | Why not |
@@ -56,6 +69,8 @@ Two things held it lower. A holder sent a seat at most 1 MiB at a time. And a co
 
 Those shares are read from the deliveries of each second. The first run ended early, on a stale jar. The audits failed on refusals that no full core explained.
 
+**At full size the window alone gained nothing:** 37.6% for 39.8%, once each, at 390 µs a post for 441. That run failed its audit, which excuses refusals only on full cores. The window and the wait together were not run at full size.
+
 The wait has a price. With disks of their own, two full ones acknowledge what the third takes: 33 MB in 20 s for 38 in the simulator, where the third is a quarter slower. It then lags by at most 7%, where it lagged by 11 to 16% and went on falling behind. A third disk that is far slower is passed over as before.
 
 **What stands in the way** is the number of writes. To spare RocksDB's, the newest block's payload would have to lie in a volume, which the writer and the readers of heads would have to read while a stripe moves it. That is a new folder format, for about 30% of the bytes. To spare the second write, segments of the journal would have to become volumes.
@@ -68,8 +83,8 @@ The wait has a price. With disks of their own, two full ones acknowledge what th
 
 ## Checks
 
-The simulator passed about 500 fresh seeds of `logs`, `records`, `shrinking`, `saved`, `record-store` and `durable-topics` on the builds along the way. For 200 of them every shard counted as large, since its shards are otherwise too small to wait.
+The simulator passed about 900 fresh seeds of `logs`, `records`, `shrinking`, `saved`, `notes`, `reminders`, `record-store` and `durable-topics` on the builds along the way. For 500 of them every shard counted as large, since its shards are otherwise too small to wait.
 
 One seed failed: `records --nodes 3 --seed 569303195622`, on `6fbf25b7`. A block expired 6 s early. The scenario had slowed one node's steady clock to a twentieth, set its time of day a day back, and paused it for 4.9 s. Its next stamp carried the agreed time forward by that steady clock. Real ones differ by 1%, so this is the scenario's fault, and it was left as it is.
 
-`SteadyStoriesTest#whenAllSeatsAreBehindCommitsAreNotSentToAllFive` failed on five seeds of eight both before and after these changes, and `norDoesItOnDisksThatAreHalfAsFast` on four.
+`SteadyStoriesTest#whenAllSeatsAreBehindCommitsAreNotSentToAllFive` failed on five seeds of eight both before and after these changes, and `norDoesItOnDisksThatAreHalfAsFast` on four. The first turned red at its own seed with them, until the holder's rule for replacing a failed seat was mended.

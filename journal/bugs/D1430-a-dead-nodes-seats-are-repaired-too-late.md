@@ -23,6 +23,8 @@
 
 An heir's merge now takes [a sixth of the round trips](../copies-across-zones.md#how-soon-an-heir-votes), and a sick node is not chosen as heir. On nine real nodes, one of which took 8 s a sync, groups had stopped when a zone died 75 s after a node. That run now passes. An heir also fetched only 32 names at a time, since each was taken to weigh 128 kB.
 
-**Why it is open.** On thirty machines, sound heirs now seem to vote 60 to 65 s after the death, but no run has had all seats replaced in time. The last two changes have not run there. An heir that is slow without saying so keeps its place.
+Since then [one seat compares with all and the others with it](../merging-once.md), listings take a twelfth of the round trips, and repairs give way on full cores.
+
+**Why it is open.** No run on thirty machines has had all seats replaced in time. In run 13 half of the machines had finished after 85 s, since heirs fetched the blocks of only 400 logs a second. [The last change](../merging-once.md#on-thirty-machines) came after that run. An heir that is slow without saying so keeps its place.
 
 **Test.** `PassedOverStoriesTest`, `SteadyStoriesTest` and `ReplicaPlacementTest` have the rules. None shows what is open.
