@@ -754,5 +754,6 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2000](D2000-commits-wait-again-and-again-for-a-silent-zone.md). Commits wait again and again for a silent zone
 - [D2030](D2030-a-changed-bit-sets-a-whole-store-aside.md). A changed bit sets a whole store aside
 - [D2031](D2031-stored-keys-outgrow-the-heap.md). A busy node's stored keys outgrow their share of the heap (*open*)
+- [D2032](D2032-a-late-write-hides-a-later-gap.md). A repair that is written late hides a later gap
 - [N1970](N1970-a-watcher-gets-no-connection-on-saturated-cores.md). A watcher gets `NO_CONNECTION` on saturated cores
 - [D2180](D2180-the-log-words-a-restore-as-a-loss.md). A node's log words a restore as a loss

@@ -55,6 +55,25 @@ class SealingTest {
     assertThat(found.newest().hasRecords()).isFalse();
   }
 
+  /** D2032. */
+  @Test
+  void aRepairThatIsWrittenLateHidesNoLaterGap() {
+    OpenStore store = open(new MemoryStorage());
+    Entries entries = store.stripe(0);
+    commit(store, Histories.entry(NAME, 3));
+    entries.advance();
+    var gap = requireNonNull(entries.blocks().lackOf(0, NAME).gap());
+    entries.blocks().onFetched(0, gap, Histories.blocksThrough(NAME, 2), 0);
+    commit(store, Histories.entry(NAME, 6));
+    entries.advance();
+    var _ = entries.get(0, NAME);
+
+    entries.writeChanges();
+
+    Chain ofASpare = requireNonNull(Histories.entry(NAME, 5).head().chain());
+    assertThat(entries.blocks().wholeThrough(0, NAME, ofASpare)).isLessThan(4);
+  }
+
   /** Each thing that is unusual happens to one commit in {@code rarity}. */
   private void compareOneHistory(int rarity) {
     var lateDisk = new MemoryStorage();
