@@ -2,7 +2,7 @@
 
 **Found by** the search for bugs at `fd9fed19`, under the benchmark's load.
 
-**Still open,** where the survivors have no cores to spare. In single runs of the gate a death took 4.0 s, one of five 6.9 s, a zone 8.3 s and a partition 6.6 to 7.1 s from the heal, and all passed their audits. `dense-death` took 10.3 s, and failed on 104 posts that were refused 10 s after the death. On thirty machines a death took 6 s, and a zone 48.6 s, with half of the machines done at 31 s. [Priorities in a recovery](../priorities-in-a-recovery.md) says what was tried last.
+**Still open,** where the survivors have no cores to spare. In single runs of the gate a death took 4.0 s, one of five 6.9 s, a zone 8.3 s and a partition 6.6 to 7.1 s from the heal, and all passed their audits. `dense-death` took 10.3 s and failed on 104 late refusals, and in a later run took 9.7 s and passed. On thirty machines a death took 6 s, and a zone 48.6 s, with half of the machines done at 31 s. [Priorities in a recovery](../priorities-in-a-recovery.md) says what was tried last.
 
 The slowness shows only in real time and at full size. The false signal to plain subscribers is fixed, and that to forwarders is not.
 
