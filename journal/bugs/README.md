@@ -742,6 +742,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [T2092](T2092-a-full-owner-is-sent-all-that-it-refuses.md). A full owner is sent all that it refuses
 - [T2094](T2094-one-slow-replica-fills-its-owners-windows.md). One slow replica fills the windows of all owners
 - [T2095](T2095-a-busy-nodes-door-closes-at-a-short-wait.md). A busy node's door closes at a short wait
+- [R2096](R2096-a-slow-census-counts-shared-mail-in-full.md). A slow census counts shared mail in full
 - [O2093](O2093-a-starved-network-loop-ends-its-streams.md). A starved node's network loop falls behind until its streams end
 - [W1851](W1851-an-erasure-goes-on-after-its-204.md). An erasure goes on after its 204
 - [W1852](W1852-an-erasure-runs-after-a-long-wait.md). An erasure runs after a long wait

@@ -6,6 +6,8 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +30,16 @@ final class MailboxCensus {
   /** From each end of a mailbox, whose limit is far lower by default. Others count in full. */
   private static final int MOST_ENTRIES = 1 << 20;
 
+  /** So much of the mail that comes meanwhile is kept alive, and weighed at the end. */
+  private static final long MOST_WEIGHED_LATER = 64 << 20;
+
   /** One mailbox when the census began. */
   record Entry(Process<?> process, boolean behind, long bytes) {}
 
   private final EngineCore engine;
   private final long limit;
   private final AtomicLong bytesMeanwhile = new AtomicLong();
+  private final Queue<MailboxEntry> countedInFull = new ConcurrentLinkedQueue<>();
 
   /** Senders race for it, which at worst counts a message again. */
   private @Nullable Object newestMeanwhile;
@@ -82,6 +88,9 @@ final class MailboxCensus {
     int added = shared == newestMeanwhile ? MailboxEntry.OVERHEAD_BYTES : queued.weight();
     newestMeanwhile = shared;
     long before = bytesMeanwhile.getAndAdd(added);
+    if (before < MOST_WEIGHED_LATER && queued.isMessage() && added > MailboxEntry.OVERHEAD_BYTES) {
+      countedInFull.add(queued);
+    }
     return (before + added) / step - before / step;
   }
 
@@ -113,11 +122,22 @@ final class MailboxCensus {
         return complete(all.subList(kept, all.size()).reversed());
       }
     }
+    weighWhatCameMeanwhile(sliceBytes);
     return complete(List.of());
+  }
+
+  /** If the counting thread has lacked a core, much has come, and it may all be shared. */
+  private void weighWhatCameMeanwhile(long sliceBytes) {
+    for (long left = sliceBytes; left > 0 && countedInFull.poll() instanceof MailboxEntry next; ) {
+      int saving = saving(next);
+      bytesMeanwhile.addAndGet(-saving);
+      left -= next.bytes - saving;
+    }
   }
 
   private Optional<List<Entry>> complete(List<Entry> victims) {
     entries = List.of();
+    countedInFull.clear();
     return Optional.of(victims);
   }
 
