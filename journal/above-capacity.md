@@ -14,7 +14,7 @@
 | From 135 s on, each room read its keys again ([T2091](bugs/T2091-an-owner-reads-the-keys-that-it-has-just-forgotten.md)) | Forgotten keys go into the index | From second 105 to 135, with no fault, a node set back about 1,100 posts a second before, and under one after |
 | A full owner was sent all that it refused ([T2092](bugs/T2092-a-full-owner-is-sent-all-that-it-refuses.md)) | Its gateways refuse in its place | In the simulator, about an eighth more were accepted, and four fifths fewer refused at the owner |
 | Owners queued half a second of their whole rate for one slow seat ([T2094](bugs/T2094-one-slow-replica-fills-its-owners-windows.md)) | They thin out that seat's topics from 0.6 s on | In a model, the longest commit fell from 18.6 s to under 3.5 |
-| A busy node's door closed at a wait of 0.37 s ([T2095](bugs/T2095-a-busy-nodes-door-closes-at-a-short-wait.md)) | Its places follow its rate in calm | Not measured by itself |
+| A busy node's door closed at a wait of 0.37 s ([T2095](bugs/T2095-a-busy-nodes-door-closes-at-a-short-wait.md)) | Its places follow its rate in calm | With other changes, `dense-death` passed once, and its worst second fell from 6.7 to 1.9 s |
 | A starved node's network loop fell behind, its streams ended, and all that rested on them was done again ([O2093](bugs/O2093-a-starved-network-loop-ends-its-streams.md)) | That loop goes first | See below |
 
 **Run 13** had all but T2095 and T2092's last form, and other changes to the store and the recovery. No stream ended. After the zone the survivors carried 89 to 99% of the load, and the last was back after 49 s.
@@ -42,6 +42,14 @@ Only the last passed its audit. In the two where workers gave way, a room was ca
 None was deleted. `troupe_topics_limited_total` now counts each. After the zone in run 12, the median node's door refused 15,000 to 55,000 requests a second, and its owner's window 300 to 3,600. The room for keys refused up to 200, and each of the others under ten. Those bound a table or a queue, and the two decisions do not see it fill.
 
 A request is still carried out after its ticket has ended. Its retry then finds the key, so little is wasted, and a slow entity must still be able to publish.
+
+## The gate's rows
+
+Each ran once, at `b0d5a41c`. `dense-death`, `surge`, `starved` and `bad-evening` passed their audits.
+
+- **`faults-in-a-surge` failed on a quiet host,** with 7,017 signals after more than 5 s. It had passed at `90362503`. That was not traced, so a change of this page may be the cause.
+- **`empty-return-past` failed on a busy host,** where names were lost in the warm-up.
+- `flood`, at `17ad1417`, accepted 16% less than its best. The store stalled for 3 s in that run.
 
 ## The cost of a post
 
