@@ -90,7 +90,7 @@ The ranges overlap, but for the p99 of `steady`, where they only touch, and for 
 At `fd9fed19`, on another day, recovery from that death took 5.2 to 5.3 s and the p99 was about 90 ms.
 
 ### All the fixes together
-`fd9fed19` and `823ce348` ran in turn on such a machine. The second lacks only the fixes of [the last check](../journal/the-last-check.md). No run lost, repeated or reordered a delivery. Power loss and separate machines were not tried on this code.
+`fd9fed19` and `823ce348` ran in turn on such a machine. The second lacks only the fixes of [the last check](../journal/an-earlier-last-check.md). No run lost, repeated or reordered a delivery. Power loss and separate machines were not tried on this code.
 **Recovery from one death takes about 0.8 s longer, and on nodes of 2 cores up to twice as long.** One workload that had passed failed, and [passes again](#the-fourth-bug-hunts-fixes).
 
 | | | `fd9fed19` | `823ce348` |

@@ -1,6 +1,6 @@
 # The fourth bug hunt
 
-A fourth bug hunt took the core, the chat and the operator's tools at `584bc4bc`, by [the same rules](trying-to-break-the-system.md). Meanwhile the open bugs and [the last group's leads](the-last-check.md#leads-that-nobody-has-followed) were taken up again. Each bug has [a page](bugs/README.md).
+A fourth bug hunt took the core, the chat and the operator's tools at `584bc4bc`, by [the same rules](trying-to-break-the-system.md). Meanwhile the open bugs and [the last group's leads](an-earlier-last-check.md#leads-that-nobody-has-followed) were taken up again. Each bug has [a page](bugs/README.md).
 
 | Who | Finds | The worst |
 | --- | --- | --- |

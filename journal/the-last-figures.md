@@ -30,7 +30,7 @@ Most targets need three runs, so a single good run is "not shown". *Between* mea
 | --- | --- | --- | --- | --- |
 | **Durable posts and saved state** | | | | |
 | W5, W31, W10, S22 and S25 are mended | None is among the known issues | `0d5451cd` | | Met |
-| Planted bugs are caught; 10,000 seeds of the log are clean | [One is no longer caught; 4,000 seeds](the-last-check.md) | `3c65ac10` | 1 | **Missed** |
+| Planted bugs are caught; 10,000 seeds of the log are clean | [One is no longer caught; 4,000 seeds](an-earlier-last-check.md) | `3c65ac10` | 1 | **Missed** |
 | Durable `node-death` and `two-deaths`: nothing missed, no gap | 0 and 0 | Earlier | 1 each | Not shown |
 | The same for `partition` | [Fails P4, with one gap](repair-beside-a-recovery.md) | Between | 1 | **Missed** |
 | The same for `rolling-restart` | Not run again | | | Not shown |
@@ -44,7 +44,7 @@ Most targets need three runs, so a single good run is "not shown". *Between* mea
 | A cold start is within capacity after 10 s | No refusal, but a p99 of 15 ms | Between | 1 | **Missed** |
 | `surge` and `faults-in-a-surge` pass | Both passed | Between | 1 each | Not shown |
 | `bot-feed` and `every-fault-in-a-surge` pass | Not run to the end | | | Not shown |
-| `bin/verify faults --nodes 5` on 8 cores | [Passed](the-last-check.md) | `3c65ac10` | 3 | Met |
+| `bin/verify faults --nodes 5` on 8 cores | [Passed](an-earlier-last-check.md) | `3c65ac10` | 3 | Met |
 | **Speed** | | | | |
 | `steady`: twice Pekko's capacity, for 5 minutes | A p99 of 15 ms at 1.2 million; Pekko holds 1.0 for 12 s | Between | 1 each | **Missed** |
 | `scattered`: the same | 2.8 million against 1.2 to 2.0, for 10 s | Earlier | 1 | Not shown |

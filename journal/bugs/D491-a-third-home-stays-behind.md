@@ -1,6 +1,6 @@
 # D491. In a cluster of three, a log's third home stays behind
 
-**Found by** [the last check](../the-last-check.md), in 1 of 2,200 seeds: `bin/verify sim --scenario records --seed 63000728` at `3c65ac10`.
+**Found by** [the last check](../an-earlier-last-check.md), in 1 of 2,200 seeds: `bin/verify sim --scenario records --seed 63000728` at `3c65ac10`.
 
 **How it showed.** 100 s after the last fault, one log was whole on only two of its three homes. Nothing was lost, and every log could be read.
 

@@ -13,4 +13,4 @@ But a letter did so only if it changed the estimate, which counts each mailbox i
 
 **What failed on the way.** Nothing.
 
-**Cost.** One more volatile read for each letter to a mailbox that counts. Speed was not measured. This fix came after [the last check](../the-last-check.md), and was covered by [the next one](../the-fourth-bug-hunt.md).
+**Cost.** One more volatile read for each letter to a mailbox that counts. Speed was not measured. This fix came after [the last check](../an-earlier-last-check.md), and was covered by [the next one](../the-fourth-bug-hunt.md).
