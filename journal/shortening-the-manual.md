@@ -37,7 +37,7 @@ Each command was taken from its page, and run outside the checkout on a busy mac
 | Five nodes | The backup and the restore | All 40 rooms had their post. The log spoke of a loss ([D2180](bugs/D2180-the-log-words-a-restore-as-a-loss.md)) |
 | Three nodes of `b09d7e51` | The steps of the upgrade | All 30 rooms had their post and their member |
 
-`bin/verify release` passed its eight checks in 15 minutes, with Helm 4.2 to render and lint the chart. No image was built, and no pod ran on Kubernetes.
+`bin/verify release` passed its eight checks in 15 minutes, both times that it ran, last on `aa339178`, with Helm 4.2 to render and lint the chart. No image was built, and no pod ran on Kubernetes.
 
 The archive has no journal and no sources, so `bin/release` turns links to those into plain text. Shipping the journal would only have moved the dead
 links into it, and a link to a web page would need an address that the project does not have yet.

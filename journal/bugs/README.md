@@ -122,7 +122,6 @@ Those marked *open* are not, or not wholly, fixed.
 - [S240](S240-a-sweep-writes-over-the-only-copy.md). After a loss, a sweep writes over the only copy of a save
 - [S241](S241-one-wrong-clock-hides-records.md). One seat with a wrong clock makes a reader skip records
 - [S242](S242-a-deposed-holder-goes-on-after-a-sweep.md). A deposed holder of an empty log goes on after a sweep
-- [S225](S225-a-second-cut-outlasts-a-write.md). A second cut makes a write end `Unknown`, although three nodes stay in reach
 - [S243](S243-a-full-disk-stays-full.md). A nearly full disk refuses posts for good
 - [S310](S310-a-reminder-that-threw-does-not-come-again.md). A reminder whose handler threw does not come again in an entity that is soon passivated
 
