@@ -2,7 +2,7 @@
 
 A model that wrote none of the code listed the promises of 0.1.0, mapped each to a check on real nodes, ran those with fresh seeds, and read the changes since `280d7acd`.
 
-**No run showed a loss, a wrong answer or a late signal of the system's.** Three failed or could not run by errors of the checks themselves. The newest code that ran is `aa339178`, so the later changes to repairs and to the census of mailboxes have had no run here.
+**No run showed a loss, a wrong answer or a late signal of the system's.** Three failed or could not run by errors of the checks themselves. The checkers and the faults ran last on `aa339178`. Only one short storm has run on the later changes to repairs and to the census of mailboxes, at `370e9d89`.
 
 ## The promises and their checks
 
@@ -76,6 +76,7 @@ Each ran once. The machine's load was 50 to 160 on 32 cores, so times mean littl
 | | The library's checker | 225512 | 8 | 12 faults, 2,222,691 cases | Passed |
 | | The same, six nodes | 225513 | 4 | 9 faults, 613,503 cases | Passed |
 | | `storms/backend`, seven nodes | 225532 | Shared | 13 faults, 7,625 posts, 2,333 marks, 718 refusals | Passed |
+| `370e9d89` | `storms/zones` | 2256 | 8 | A zone cut off, killed and emptied; 15,616 posts | Passed |
 
 The later runs of the library's checker had the mended judge. Two failures elsewhere bear on the verdicts. The benchmark's `every-fault-in-a-surge` counted 7,017 late signals, and is open as [R2125](bugs/R2125-a-second-fault-is-timed-from-the-first.md). The simulator's `records --nodes 3 --seed 569303195622` saw a block expire early at `6fbf25b7`. The store's author traced that to a scenario whose steady clock ran at a twentieth of its rate, which the promises exclude. Neither was run again here.
 
