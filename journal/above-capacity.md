@@ -47,7 +47,7 @@ A request is still carried out after its ticket has ended. Its retry then finds 
 
 Each ran once, at `b0d5a41c`. `dense-death`, `surge`, `starved` and `bad-evening` passed their audits.
 
-- **`faults-in-a-surge` failed on a quiet host,** with 7,017 signals after more than 5 s. It had passed at `90362503`. That was not traced, so a change of this page may be the cause.
+- **`faults-in-a-surge` failed on a quiet host,** with 7,017 signals after more than 5 s. It had passed at `90362503`. The audit had blamed the wrong fault ([R2125](bugs/R2125-a-second-fault-is-timed-from-the-first.md)).
 - **`empty-return-past` failed on a busy host,** where names were lost in the warm-up.
 - `flood`, at `17ad1417`, accepted 16% less than its best. The store stalled for 3 s in that run.
 

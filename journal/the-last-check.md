@@ -78,7 +78,7 @@ Each ran once. The machine's load was 50 to 160 on 32 cores, so times mean littl
 | | `storms/backend`, seven nodes | 225532 | Shared | 13 faults, 7,625 posts, 2,333 marks, 718 refusals | Passed |
 | `370e9d89` | `storms/zones` | 2256 | 8 | A zone cut off, killed and emptied; 15,616 posts | Passed |
 
-The later runs of the library's checker had the mended judge. Two failures elsewhere bear on the verdicts. The benchmark's `every-fault-in-a-surge` counted 7,017 late signals, and is open as [R2125](bugs/R2125-a-second-fault-is-timed-from-the-first.md). The simulator's `records --nodes 3 --seed 569303195622` saw a block expire early at `6fbf25b7`. The store's author traced that to a scenario whose steady clock ran at a twentieth of its rate, which the promises exclude. Neither was run again here.
+The later runs of the library's checker had the mended judge. Two failures elsewhere bear on the verdicts. The benchmark's `every-fault-in-a-surge` counted 7,017 late signals, which were later traced to its audit ([R2125](bugs/R2125-a-second-fault-is-timed-from-the-first.md)). The simulator's `records --nodes 3 --seed 569303195622` saw a block expire early at `6fbf25b7`. The store's author traced that to a scenario whose steady clock ran at a twentieth of its rate, which the promises exclude. Neither was run again here.
 
 ## What was found
 

@@ -1,9 +1,21 @@
-# R2125. The audit may time a second fault's signal from the first
+# R2125. The audit times a second fault's signal from the first
 
-**Found by** `every-fault-in-a-surge --durable` at `b0d5a41c`, which failed with 7,017 signals that took over 5 s. Nothing was lost. **Open, and it has no test.**
+**Found by** `every-fault-in-a-surge --durable` at `b0d5a41c`, which failed with 7,017 signals that took over 5 s. Nothing was lost. A run at `442f29ed4` on eight cores had 7,024, and every one was read.
 
-**Probable cause,** read from the first finding and the code; the run's ledgers were not read. Room 39 began on node 3, which was killed at 8 s. A client on node 4 was live until `NAME_LOST` at 15.2 s. Only a living owner sends that, and node 0 had just woken from a pause of 13 to 15 s. So the room had moved to node 0, and since [a death is a move](../a-death-as-a-move.md) the client had not been told. `Explanations.certainCause` still takes it that a kill of the room's first node must have ended a stretch that ends within 10 s, and so counts 7.2 s.
+**Cause.** The audit was wrong, and the product was in time. `Explanations.certainCause` took it that a kill of a room's first node must have ended each stretch that ends within 10 s. But since [a death is a move](../a-death-as-a-move.md), a durable room may go on elsewhere with no signal.
 
-That does not show that the other 7,016 are of this kind, nor that this client missed no post for 5 s, which gives the same finding. The run also lacked the fixes of [R2123](R2123-a-starved-node-notices-a-silence-late.md) and [R2124](R2124-a-late-relay-waits-for-the-next-owner.md).
+All 7,024 were `NAME_LOST`, between 15.08 and 15.37 s, just after node 0's pause of 13 to 15 s. They were in 346 of the 1,800 rooms of node 3, which was killed at 8 s. That is about the fifth that would have moved to node 0.
 
-**Not fixed.** The audit is unchanged and the run counts as failed. A kill should be no certain cause of `NAME_LOST` if posts are durable, while a post that is missed for 5 s must stay a violation. Give the two findings different texts first, and run it again.
+| The client | Cases |
+| --- | --- |
+| Had got a post made over 1 s after the kill, and lacked none | 2,113 |
+| Had got no such post, and lacked none | 3,978 |
+| Had got no such post, and lacked one that was sent at most 2.3 s before the signal | 933 |
+
+**Fix.** A kill stays the certain cause unless all of this holds: posts are durable, a later fault is felt, and the stretch either got a post that was due over 1 s after the kill or ended in `NAME_LOST`, which no dead node sends. The signal is then judged as the later fault's. `DeliveryAudit` is unchanged, so a post that is missed for 5 s with no signal is still a violation.
+
+The failed run's ledgers pass with it. So did one new run, in which the former rule counts 7,023, again all `NAME_LOST`.
+
+**What it cannot see.** A ledger does not say whether `NAME_LOST` was about the room or the user's process. So a room that has not come back, and in which no post is accepted, could hide behind its user's lost name in a second fault.
+
+**Test.** `SecondFaultCheckTest`. Its four cases that must pass the audit failed before. Its eight that must not pass it are caught before and after.

@@ -719,7 +719,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [R2122](R2122-no-node-is-starved-during-a-repair.md). No node counts as starved during a repair
 - [R2123](R2123-a-starved-node-notices-a-silence-late.md). A starved node notices a long silence late, or not at all
 - [R2124](R2124-a-late-relay-waits-for-the-next-owner.md). A relay that hears late of a zone's silence waits for the next owner
-- [R2125](R2125-a-second-fault-is-timed-from-the-first.md). The audit may time a second fault's signal from the first
+- [R2125](R2125-a-second-fault-is-timed-from-the-first.md). The audit times a second fault's signal from the first
 - [W1550](W1550-a-slow-check-collapses-its-room.md). A check of 200 ms collapses its room
 - [D1430](D1430-a-dead-nodes-seats-are-repaired-too-late.md). On full cores, a dead node's seats are repaired too late (*open*)
 - [D1400](D1400-a-late-home-is-passed-over.md). A home that is a little late is passed over, and must fetch it all

@@ -31,6 +31,9 @@ public final class Explanations {
   /** A join or a leave has 3 s, and the ledger of a node that is killed lacks its last moment. */
   private static final double ANSWERED_WITHIN = 4;
 
+  /** A kill may come a little late, so the node may still publish for this long. */
+  private static final double DEAD_WITHIN = 1;
+
   private static final Seat ANY_SEAT = new Seat(0, 0, false);
 
   private final World world;
@@ -186,18 +189,36 @@ public final class Explanations {
    * The fault that must have ended a live stretch, whatever others overlap with it: it parted the
    * client from the node on which the room had been since the start.
    */
-  Optional<Fault> certainCause(Stretch live) {
+  Optional<Fault> certainCause(Stretch live, KnownPosts posts) {
     int home = world.home(live.room());
     for (Fault fault : disruptions) {
       if (losesState(fault) && fault.comesBetween(live.seat().node(), home)) {
         boolean endedIt = live.from() / 1e6 + skew < fault.at() && isFelt(fault, live.to() / 1e6);
-        return endedIt ? Optional.of(fault) : Optional.empty();
+        return endedIt && !hasOutlasted(live, fault, posts) ? Optional.of(fault) : Optional.empty();
       }
       if (fault.nodes().isEmpty() || fault.nodes().contains(home)) {
         break; // The room may have moved.
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Whether a live stretch is known to have outlasted the kill of its room's node, and to have met
+   * a later fault. A durable room may move with no signal. A post from after the kill shows that,
+   * and so does {@link Cause#NAME_LOST}, which only a living node sends.
+   */
+  private boolean hasOutlasted(Stretch live, Fault fault, KnownPosts posts) {
+    boolean wasFed =
+        live.last() > live.after()
+            && posts
+                .at(live.epoch(), live.last())
+                .filter(post -> post.due() / 1e6 > fault.at() + DEAD_WITHIN + skew)
+                .isPresent();
+    return fault instanceof Event.Kill
+        && world.workload().hasDurablePosts()
+        && (wasFed || live.ended() == Cause.NAME_LOST)
+        && latestFelt(live.to() / 1e6).filter(later -> later.at() > fault.at()).isPresent();
   }
 
   /** A node cannot be told anything while it is paused: the last time that counts as awake. */

@@ -172,7 +172,7 @@ final class SignalAudit {
         || explanations.lastAwake(node, told) < told) {
       return;
     }
-    Optional<Fault> certain = explanations.certainCause(live);
+    Optional<Fault> certain = explanations.certainCause(live, posts);
     Fault fault = certain.or(() -> explanations.latestFelt(told)).orElse(null);
     if (fault == null || fault.nodes().contains(node)) {
       return;

@@ -140,6 +140,13 @@ final class Story {
     client.signedIn(new int[] {0});
   }
 
+  /** The client has been on node 1 from the start, and so apart from its room. */
+  void beginOnNode1() {
+    ledger.removeIf(entry -> entry instanceof Entry.Stretch stretch && stretch.user() == 0);
+    witness = new Witness(world, 1, false, () -> now, ledger::add);
+    client = signIn(witness, 0, 0);
+  }
+
   /** The client's node is lost now. It signs in on node 1 with what a backup has kept. */
   void moveAt(double signsIn) {
     List<long[]> saved = new ArrayList<>();
