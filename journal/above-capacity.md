@@ -33,7 +33,7 @@
 | The same as it was built, by the stall watch's looks | 1.41 | No | 0 | 90% | 1.3 s |
 | **A niceness of -5 for each loop that is late** | 1.20 | No | 0 | 97% | 0.1 s |
 
-Only the last passed its audit. In the two where workers gave way, a room was called live 27 and 109 times while posts that had been accepted over 5 s before were still to come. With the other threads that happened 7,801 times. It was not traced, and is probably the workers' backlog. The niceness takes `CAP_SYS_NICE`, so the workers give way only if the loop stays behind. More threads lost because they take their shares from the workers and the log's threads alike.
+Only the last passed its audit. In the two where workers gave way, a room was called live 27 and 109 times while earlier posts were still to come. With the other threads that happened 7,801 times. See [T2300](bugs/T2300-live-is-told-at-a-late-relays-head.md). The niceness takes `CAP_SYS_NICE`, so the workers give way only if the loop stays behind. More threads lost because they take their shares from the workers and the log's threads alike.
 
 **Not built: a core for the loop alone,** by moving all other threads off it. That needs no privilege, but does nothing under a quota, and a host may be taking that very core.
 

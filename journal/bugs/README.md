@@ -758,3 +758,4 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2032](D2032-a-late-write-hides-a-later-gap.md). A repair that is written late hides a later gap
 - [N1970](N1970-a-watcher-gets-no-connection-on-saturated-cores.md). A watcher gets `NO_CONNECTION` on saturated cores
 - [D2180](D2180-the-log-words-a-restore-as-a-loss.md). A node's log words a restore as a loss
+- [T2300](T2300-live-is-told-at-a-late-relays-head.md). `Live` is told at the head of a relay that is late (*open*)
