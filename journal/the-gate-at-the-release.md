@@ -2,6 +2,34 @@
 
 Every run of [the gate's](../benchmarks/README.md#the-gate) rows since [a death became a move](the-gate-with-a-death-as-a-move.md). The machine is a virtual one with 32 cores (an EPYC), and a fresh one for each group of runs. The *wait* is how long all cores together waited for their host.
 
+## The last runs
+
+Each is a whole row with a fresh seed and no samplers, on `c16ed01a`, on one machine and in this order. Every audit passed, and every load was carried. `four`, `partition`, `five` and `quiet-rooms` hold, and `death` holds once in two runs. The last column is `077bd924`, on another machine and other seeds.
+
+Two things changed besides the product. Nodes that run as root now keep `CAP_SYS_NICE` in rows with a silent kill or a cut, which they did not before. And the audit has [R2125's](bugs/R2125-a-second-fault-is-timed-from-the-first.md) change.
+
+| Row | Seed | Wait, s | Calm p99, ms | Cores | Back, s | Worst second, ms | Refused; failed | Before |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `four` | 13082464 | 6 | 18.6 | 2.7 | | 27 | 0; 0 | 18.9 ms |
+| `death` | 3359721 | 0 | 11.1 | 1.4 | 4.3 | 109 | 1,154; 0 | 4.5 s; 176 ms |
+| `partition` | 613759 | 1 | 25.5 | 2.4 | 4.9 from the heal | | 158,026; 117,350 | 5.8 s |
+| `five` | 8117356 | 1 | 20.9 | 2.8 | 6.9 | 350 | 5,726; 0 | 7.4 s; 807 ms |
+| `zone` | 600314 | 0 | 19.5 | 1.9 | 8.4 | 692 | 21,484; 0 | 8.5 s; 3,162 ms |
+| `busy` | 876182 | 0 | 17.5 | 2.3, or 72 µs a post | | 22 | 0; 0 | 18.6 ms; 67 µs |
+| `everyday` | 13144467 | 0 | 10.8 | 1.2 | | 15 | 0; 0 | 11.5 ms; just over 1.1 cores |
+| `dense-death` | 2039369 | **41** | 174 | 5.6 | 13.9 | 2,785 | 90,626; 543 | 9.4 s; calm p99 50 ms |
+| `quiet-rooms` | 5991604 | 2 | 18.2 | 3.6 | 10.0 | 614 | 37,130; 3 | 11.6 s |
+| `death` | 15325989 | 0 | 11.5 | 1.6 | 4.6 | 149 | 1,118; 0 | 4.4 s; 168 ms |
+
+Three rows are worse than before. `busy` and `everyday` take more CPU. `dense-death` is much slower, and it is not known how much of that is its host's wait. `partition` and `five` hold by a tenth of a second, and ran once. On its own seed, `partition` took 6.6 and 7.1 s on the builds below.
+
+Before the second `death`, two rows that had failed ran again on their own seeds, with `look.py` and a quiet host:
+
+- `faults-in-a-surge` passes, with 652 posts refused and 2 failed. Since its failure both the product and the audit have changed.
+- `empty-return-past` passes. It was back in 10.0 s, with 21,200 posts refused and 2 failed. Its failure on a busy host is not traced, and nothing was changed for it.
+
+Not run on any of these builds: `stadium`, `four-doubled`, `empty-return` without past members, a restart of all nodes, and the peers. `sick-machine` and `zone-in-repair` ran only on B below.
+
 ## The runs on the way
 
 Each was made once, on the workload's own seed, with `benchmarks/machines/look.py` and the trained cache. `zone`, `five`, `partition`, `dense-death`, `flood`, `surge` and `starved` **end earlier than the gate's rows**, and `five` has its kill at 15 s. A *watched* run has agents in two nodes, which take about 0.1 cores, and a profiler in one.
@@ -64,6 +92,21 @@ Only two pairs shared a machine and differ by one change, and each ran once:
 | That with a wider window for each seat, on the same machine | 38% | 390 | 0.7 to 1.3 | 71 to 86% | **Fails:** its cores were under 75% busy, so nothing excuses its refusals |
 
 So the guess that the window held it back was wrong, or not the whole cause.
+
+## What edits cost a death
+
+`death` ran for 20 s on `c8e291e5` without and with the commits for edits, erasing and retention (`173dc800`), on one machine and in this order. All passed their audits.
+
+| Edits | Seed | Wait, s | Back, s | Worst second, ms | Cores in calm; in the recovery |
+| --- | --- | --- | --- | --- | --- |
+| Without | 7701 | 209 | 5.6 | 741 | 1.75; 2.43 |
+| With | 7701 | 35 | 5.1 | 285 | 1.68; 2.43 |
+| With | 7702 | 122 | 5.0 | 432 | 1.75; 2.31 |
+| Without | 7702 | 346 | 6.0 | 1,110 | 1.87; 2.51 |
+| Without | 7703 | 537 | 5.8 | 852 | 1.82; 2.48 |
+| With | 7703 | 104 | 5.2 | 365 | 1.90; 2.40 |
+
+No cost shows. But the host was busy, and took more from each run without edits, so a small cost in time would be hidden. The cores are alike.
 
 ## What stands in the way
 
