@@ -2,7 +2,7 @@
 
 A model that wrote none of the code listed the promises of 0.1.0, mapped each to a check on real nodes, ran those with fresh seeds, and read the changes since `280d7acd`.
 
-**No run showed a loss, a wrong answer or a late signal of the system's.** Three failed or could not run by errors of the checks themselves. The checkers and the faults ran last on `aa339178`. Only one short storm has run on the later changes to repairs and to the census of mailboxes, at `370e9d89`.
+**No run showed a loss, a wrong answer or a late signal of the system's.** Four failed or could not run by errors of the checks themselves. [The check was repeated](#after-the-last-fix) on the release's code. These runs are small: [on thirty machines](thirty-machines-for-the-release.md#run-14-a-survivor-with-half-its-cores), starved nodes did signal late, and one not at all before its run ended.
 
 ## The promises and their checks
 
@@ -79,6 +79,28 @@ Each ran once. The machine's load was 50 to 160 on 32 cores, so times mean littl
 | `370e9d89` | `storms/zones` | 2256 | 8 | A zone cut off, killed and emptied; 15,616 posts | Passed |
 
 The later runs of the library's checker had the mended judge. Two failures elsewhere bear on the verdicts. The benchmark's `every-fault-in-a-surge` counted 7,017 late signals, which were later traced to its audit ([R2125](bugs/R2125-a-second-fault-is-timed-from-the-first.md)). The simulator's `records --nodes 3 --seed 569303195622` saw a block expire early at `6fbf25b7`. The store's author traced that to a scenario whose steady clock ran at a twentieth of its rate, which the promises exclude. Neither was run again here.
+
+## After the last fix
+
+The same checks ran on `04e14df1`, after which only documents changed. Each ran once with a fresh seed, on cores of its own, six at a time on an otherwise idle machine.
+
+| Run | Seeds | What happened in them | Result |
+| --- | --- | --- | --- |
+| The library's checker | 58557511 to 58557513 | 39 faults, 2.8 million cases | Passed |
+| The chat's checker | 58557521, 58557523, 58557524 | 527,000 deliveries | Passed |
+| The same | 58557522 | 7 faults, 173,924 deliveries | **Failed** `repeat` 7 times, by an error of its judge |
+| Faults | 58557501 to 58557503 | | Passed |
+| `storms/zones` | 58557531 | 9 faults, 11,689 posts | Passed |
+| `storms/backend` | 58557532 | 13 faults, 8,398 posts, 2,528 marks | Passed |
+| `storms/volumes` | 58557541 | 10 faults, 1,793 edits, 952 deletions, 66 erasures | Passed |
+| `storms/removals` | 58557542 | 13 faults, 3,094 removals | Passed |
+| `storms/store` | 58557551 | 8 faults, 15,428 posts | Passed |
+| `storms/erasures` | 58557552 | 10 faults, 754 erasures | Passed |
+| The field cases | | | All eight hold |
+
+**The chat's judge remembered what a client had thrown away.** In the case that we followed, a client dropped its positions, was cut off before any room was live, and then signed in with two empty maps and no cursor. Such a client [is owed every stay](edge-cases/0.1.0.md#clients-without-a-cursor), as it was at `b09d7e51`, and so got three posts that it had had before. A second reader confirmed that, found our first change of the judge too lax, and proposed the one that we kept: it forgets a room only when a sign-in has it in neither map. The record then passes, with 17,449 of its 17,460 cases of that rule, and a planted repeat is still caught.
+
+`bin/verify upgrade`, the wipe of erased texts and `conversations/retention` were not repeated.
 
 ## What was found
 
