@@ -21,7 +21,7 @@
 
 All 136 were on the starved node. They lacked 1 to 8 posts, of which the oldest was acknowledged 1.0 to 2.2 s before the sign-in began. At 330,000 deliveries the audit passed, with 288 such answers of at most 0.6 s. The ledgers of the earlier starved runs (27, 109, 295 and 7,801 cases) were not kept, so that this was their cause is inferred.
 
-**Candidate,** on the branch `try-live`. A reader that brings a position turns live only once it has reached the head of a fetch that left after it asked. Its `LiveBehindARelayTest` failed without it: a subscriber behind a cut of one second heard `Live` and then the message.
+**Candidate,** in [experiments/live-from-the-owner](../../experiments/live-from-the-owner). A reader that brings a position turns live only once it has reached the head of a fetch that left after it asked. Its `LiveBehindARelayTest` failed without it: a subscriber behind a cut of one second heard `Live` and then the message.
 
 It is not taken, since it costs a fetch for each room of each sign-in, and new readers no longer use [the relay's tail](../a-recovery-that-does-less.md). Its cost after a death was not measured. Two tests demand the present rule, and fail with it: `CursorTest#anothersPageIsEnoughOnlyIfItReachesTheFeed` and `CrowdThatCatchesUpTest#aLaterReaderGetsThePageAndTheFramesSinceWithNoRoundTrip`. It leaves the `Live` that ends a suspension as it is.
 
