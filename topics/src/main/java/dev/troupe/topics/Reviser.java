@@ -4,7 +4,9 @@ import java.util.Collection;
 
 /**
  * Changes what a durable topic has published; see {@link Publisher#reviser}. Use it inside its
- * entity's handlers. It carries out one request at a time, and sends each its receipt.
+ * entity's handlers. It carries out one request at a time, and sends each its receipt. A request
+ * reads its messages first, so its notice is a later write than that of the handler which has
+ * asked.
  *
  * <p>Each change publishes a {@linkplain Revision notice}. Once that is accepted, no history,
  * summary or export that begins later has the earlier form, and the disks wipe it. A subscriber
