@@ -10,6 +10,8 @@ import {keepFresh, serverClock} from "./tokens.js";
 
 const FIRST_BACKOFF_MILLIS = 200;
 const LONGEST_BACKOFF_MILLIS = 5000;
+/** Only a connection that has served for so long resets the backoff. */
+const LASTING_MILLIS = 30_000;
 const SOURCES_MILLIS = 30_000;
 const BAD_TOKEN = 4001;
 const DISCONNECTED = 4007;
@@ -264,7 +266,7 @@ export class Tidewire {
       // What one user has written must not be posted as another.
       if ((this.#positions.user ??= notice.user) !== notice.user)
         return this.#close({reason: "another_user"});
-      this.#failures = 0;
+      connection.after(LASTING_MILLIS, () => (this.#failures = 0));
       this.#use(connection, notice.durable);
       if (typeof this.#options.token === "function")
         keepFresh(connection, token, this.#options.token, serverClock(notice.time));
@@ -280,7 +282,7 @@ export class Tidewire {
     this.#openPosts.forEach(post => post.onNotice(notice));
     this.#positions.advance(notice);
     this.#interests.onNotice(notice);
-    if (!this.#positions.isRepeat(notice)) this.#emit(notice.type, notice);
+    this.#emit(notice.type, notice);
   }
 
   /**

@@ -205,7 +205,12 @@ export class Connection {
       return;
     }
     /** @type {Message} */
-    const message = JSON.parse(text[0] === "=" ? this.#pieces + text.slice(1) : text);
+    let message;
+    try {
+      message = JSON.parse(text[0] === "=" ? this.#pieces + text.slice(1) : text);
+    } catch (cause) {
+      return this.end({reason: "bad_frame", cause}); // The next connection replays what it stood for.
+    }
     this.#pieces = "";
     if (message.type === "receiving") this.#transfers++;
     if (message.id === undefined) this.#handlers.onNotice(message);

@@ -3,7 +3,6 @@
 /** With the longest names, so many leave half of a message for the token. */
 const POSITIONS_A_MESSAGE = 100;
 const LEFT_ROOMS_REMEMBERED = 1000;
-const KEYS_REMEMBERED = 10_000;
 
 /** What a client has read, so that a new connection goes on from there. */
 export class Positions {
@@ -36,10 +35,6 @@ export class Positions {
    */
   #skipped = new Map();
   #hasResumed = false;
-  /** @type {Set<string>} */
-  #keys = new Set();
-  /** @type {Set<string>} */
-  #olderKeys = new Set();
 
   /** @param {Snapshot} [snapshot] */
   constructor(snapshot) {
@@ -135,17 +130,5 @@ export class Positions {
     if (cursor === undefined) return;
     this.#cursor = cursor;
     this.#left.clear();
-  }
-
-  /**
-   * A room may have forgotten its keys, so a post that was tried again without a position can come twice.
-   * @param {Message} notice
-   */
-  isRepeat({type, room, author, key}) {
-    if (type !== "post" || key === undefined) return false;
-    const id = `${room}\n${author}\n${key}`; // Names have no control characters.
-    if (this.#keys.has(id) || this.#olderKeys.has(id)) return true;
-    if (this.#keys.add(id).size >= KEYS_REMEMBERED) [this.#olderKeys, this.#keys] = [this.#keys, new Set()];
-    return false;
   }
 }

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import {test} from "node:test";
+import {samples} from "./samples.js";
 import {settle, Stage, tokenUntil} from "./stage.js";
 
 const outcome = request =>
@@ -106,10 +107,10 @@ test("a snapshot without a cursor goes by the rooms that it has left, until it i
   await settle();
   stage.tell({type: "left", room: "hall"});
   stage.drop();
-  await stage.pass(300);
+  await stage.pass(500);
   stage.tell({type: "stays_forgotten", cursor: "0-9"});
   stage.drop();
-  await stage.pass(300);
+  await stage.pass(500);
 
   assert.deepEqual(
     stage.sentOf("sign_in").map(({left, cursor}) => ({left, cursor})),
@@ -161,7 +162,7 @@ test("a snapshot with the most and longest rooms is resumed in parts that fit", 
   assert.deepEqual(stage.chat.snapshot(), resume);
 });
 
-test("a post whose connection ends is sent again unchanged, and is told once", async context => {
+test("a post whose connection ends is sent again unchanged", async context => {
   const stage = new Stage(context);
   const data = {file: "cat.png"};
   const receipt = {number: 2, position: "b-2", repeat: false};
@@ -170,20 +171,78 @@ test("a post whose connection ends is sent again unchanged, and is told once", a
   data.file = "changed";
   await stage.pass(1000);
   const [first, second] = stage.sentOf("post");
-  const post = {type: "post", room: "hall", author: "ada", key: first.key};
+
+  assert.deepEqual(await accepted, receipt);
+  assert.deepEqual([second.key, second.data], [first.key, {file: "cat.png"}]);
+});
+
+// W2551.
+test("every post that the room has published is told, also one whose key was used before", async context => {
+  const stage = new Stage(context);
+  await settle();
+  const post = {type: "post", room: "hall", author: "ada", key: "nightly"};
   stage.tell(
     {...post, position: "a-1"},
     {...post, author: "bob", position: "b-1"},
     {...post, position: "b-2"},
   );
 
-  assert.deepEqual(await accepted, receipt);
-  assert.deepEqual([second.key, second.data], [first.key, {file: "cat.png"}]);
   assert.deepEqual(
-    stage.eventsOf("post").map(each => each.author),
-    ["ada", "bob"],
+    stage.eventsOf("post").map(each => each.position),
+    ["a-1", "b-1", "b-2"],
   );
   assert.deepEqual(stage.chat.snapshot().positions, [["hall", "b-2"]]);
+});
+
+// W2550.
+test("any data that the server takes arrives, in every message that carries it", async context => {
+  const stage = new Stage(context);
+  await settle();
+  for (const [number, data] of [...samples(2550, 100)].entries()) {
+    const post = {room: "hall", number, position: `a-${number}`, author: "bob", text: "", data};
+    stage.answer = ({type}) => ({type, posts: [post], conversations: [{room: "hall", last: post}]});
+    await stage.pass(50);
+    stage.tell({...post, type: "post"}, {...post, type: "edited"}, {...post, type: "signal"});
+    const carriers = [
+      ...stage.events.splice(0),
+      (await stage.chat.history("hall")).posts[0],
+      (await stage.chat.conversations()).conversations[0].last,
+    ];
+
+    assert.deepEqual(
+      carriers.map(each => JSON.stringify(each.data)),
+      Array(5).fill(JSON.stringify(data)),
+    );
+  }
+});
+
+// W2550.
+test("a frame that cannot be read ends the connection, so that no post is passed over", async context => {
+  const stage = new Stage(context);
+  await settle();
+  stage.tell({type: "post", room: "hall", position: "a-1"});
+  stage.sockets[0].onmessage({data: '{"type":"post","room":"hall","position":"a-2'});
+  stage.tell({type: "post", room: "hall", position: "a-3"});
+  await stage.pass(300);
+
+  assert.equal(stage.eventsOf("reconnecting")[0].reason, "bad_frame");
+  assert.deepEqual(stage.sentOf("sign_in")[1].positions, {hall: "a-1"});
+});
+
+// W2552.
+test("only a connection that lasts resets the backoff", async context => {
+  const stage = new Stage(context);
+  const millisToReturn = async lasting => {
+    await stage.pass(lasting);
+    const droppedAt = Date.now();
+    stage.drop();
+    await stage.pass(5100);
+    return stage.sentOf("sign_in").at(-1).at - droppedAt;
+  };
+  const waits = [];
+  for (const lasting of [200, 200, 200, 200, 200, 200, 31_000]) waits.push(await millisToReturn(lasting));
+
+  assert.deepEqual(waits, [200, 400, 800, 1600, 3200, 5000, 200]);
 });
 
 // W47.

@@ -40,6 +40,7 @@ export class Stage {
       "edited",
       "deleted",
       "erased",
+      "signal",
       "gap",
       "left",
       "stays_forgotten",

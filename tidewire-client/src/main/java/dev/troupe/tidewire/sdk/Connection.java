@@ -1,7 +1,6 @@
 package dev.troupe.tidewire.sdk;
 
 import com.google.gson.JsonParseException;
-import com.google.gson.JsonParser;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -109,8 +108,11 @@ final class Connection implements Platform.Events {
                 afterTimeToAnswer(() -> settle(id, Message.failure("unconfirmed", "timeout")));
     if (hasEnded) {
       settle(id, null);
-    } else if (!enqueue(requests, request.copy().put("id", id), onTurn)) {
-      settle(id, Message.failure("error", "invalid").put("message", "A message may have 64 KiB"));
+    } else {
+      String fault = enqueue(requests, request.copy().put("id", id), onTurn);
+      if (fault != null) {
+        settle(id, Message.failure("error", "invalid").put("message", fault));
+      }
     }
     return question.answer;
   }
@@ -161,7 +163,7 @@ final class Connection implements Platform.Events {
     pieces.clear();
     Message message;
     try {
-      message = new Message(JsonParser.parseString(whole).getAsJsonObject());
+      message = Message.parse(whole);
     } catch (JsonParseException | IllegalStateException failure) {
       onEnd(new Ending("bad_frame", 0, failure)); // The next connection replays what it stood for.
       return;
@@ -203,18 +205,23 @@ final class Connection implements Platform.Events {
             : Message.failure(wasSent ? "unconfirmed" : "refused", "no_connection"));
   }
 
-  /** Returns false if the message is so large that the server would close the connection. */
-  private boolean enqueue(Queue<Frame> queue, Message message, Runnable onTurn) {
-    String text = message.json().toString();
+  /** Returns null, or else why the message cannot be sent. */
+  private @Nullable String enqueue(Queue<Frame> queue, Message message, Runnable onTurn) {
+    String text;
+    try {
+      text = message.encode();
+    } catch (IllegalArgumentException invalid) {
+      return String.valueOf(invalid.getMessage());
+    }
     int bytes = text.getBytes(StandardCharsets.UTF_8).length;
     if (bytes > MAX_MESSAGE_BYTES) {
-      return false;
+      return "A message may have 64 KiB";
     }
     queue.add(new Frame(text, 1 + bytes / 1024, onTurn));
     if (!isWaitingForCredit) {
       flush();
     }
-    return true;
+    return null;
   }
 
   /**

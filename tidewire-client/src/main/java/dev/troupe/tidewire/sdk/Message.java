@@ -1,9 +1,17 @@
 package dev.troupe.tidewire.sdk;
 
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import com.google.gson.JsonParseException;
+import com.google.gson.JsonParser;
 import com.google.gson.JsonPrimitive;
+import com.google.gson.Strictness;
+import com.google.gson.stream.JsonReader;
+import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -12,6 +20,25 @@ import org.jspecify.annotations.Nullable;
 
 /** One JSON object of the protocol. A field that is missing reads as empty, zero or false. */
 record Message(JsonObject json) {
+  private static final Gson STRICT =
+      new GsonBuilder()
+          .setStrictness(Strictness.STRICT)
+          .serializeNulls()
+          .disableHtmlEscaping()
+          .create();
+
+  /**
+   * Reads to any depth, which needs no recursion. The server bounds what it takes.
+   *
+   * @throws JsonParseException if it is not JSON
+   * @throws IllegalStateException if it is no object
+   */
+  static Message parse(String text) {
+    var reader = new JsonReader(new StringReader(text));
+    reader.setNestingLimit(Integer.MAX_VALUE);
+    return new Message(JsonParser.parseReader(reader).getAsJsonObject());
+  }
+
   static Message typed(String type) {
     return new Message(new JsonObject()).put("type", type);
   }
@@ -40,6 +67,19 @@ record Message(JsonObject json) {
       json.add(field, value);
     }
     return this;
+  }
+
+  /**
+   * As the server reads it.
+   *
+   * @throws IllegalArgumentException for a number that JSON lacks, or half of a surrogate pair
+   */
+  String encode() {
+    String text = STRICT.toJson(json);
+    if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+      throw new IllegalArgumentException("A text must be Unicode");
+    }
+    return text;
   }
 
   Message copy() {

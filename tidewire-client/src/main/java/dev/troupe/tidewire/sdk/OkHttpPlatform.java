@@ -6,6 +6,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import okhttp3.Dispatcher;
 import okhttp3.OkHttpClient;
 import okhttp3.Response;
 import okhttp3.WebSocket;
@@ -22,11 +23,13 @@ final class OkHttpPlatform implements Platform {
   private final ScheduledThreadPoolExecutor thread =
       new ScheduledThreadPoolExecutor(1, task -> new Thread(task, "tidewire-client"));
   private final OkHttpClient http;
-  private final boolean ownsHttp;
 
   OkHttpPlatform(@Nullable OkHttpClient shared) {
-    ownsHttp = shared == null;
-    http = shared == null ? new OkHttpClient() : shared;
+    // An open WebSocket keeps one of its dispatcher's 64 places, so that is never shared.
+    http =
+        (shared == null ? new OkHttpClient.Builder() : shared.newBuilder())
+            .dispatcher(new Dispatcher())
+            .build();
     thread.setRemoveOnCancelPolicy(true);
     thread.setKeepAliveTime(1, TimeUnit.SECONDS);
     thread.allowCoreThreadTimeOut(true);
@@ -73,9 +76,7 @@ final class OkHttpPlatform implements Platform {
 
   @Override
   public void release() {
-    if (ownsHttp) {
-      http.dispatcher().executorService().shutdown();
-    }
+    http.dispatcher().executorService().shutdown();
   }
 
   private final class Link extends WebSocketListener implements Socket {

@@ -91,7 +91,10 @@ public final class Options {
     return this;
   }
 
-  /** The application's own, such as for its proxy or its certificates. */
+  /**
+   * The application's own, such as for its proxy or its certificates. Any number of clients may
+   * share it, since they do not use its dispatcher.
+   */
   public Options http(OkHttpClient shared) {
     http = shared;
     return this;

@@ -3,10 +3,8 @@ package dev.troupe.tidewire.sdk;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
-import com.google.gson.JsonParser;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,7 +19,6 @@ final class Positions {
   private static final int POSITIONS_A_MESSAGE = 100;
 
   private static final int LEFT_ROOMS_REMEMBERED = 1000;
-  private static final int KEYS_REMEMBERED = 10_000;
 
   private final Map<String, String> rooms = new LinkedHashMap<>();
 
@@ -33,9 +30,6 @@ final class Positions {
 
   /** Those of them that are owed a gap, each with the last position that was skipped. */
   private final Map<String, String> skipped = new HashMap<>();
-
-  private Set<String> keys = new HashSet<>();
-  private Set<String> olderKeys = new HashSet<>();
 
   /** Unknown until the first sign-in. */
   private @Nullable String user;
@@ -50,7 +44,7 @@ final class Positions {
       return;
     }
     try {
-      var earlier = new Message(JsonParser.parseString(snapshot).getAsJsonObject());
+      var earlier = Message.parse(snapshot);
       user = earlier.json().getAsJsonPrimitive("user").getAsString();
       cursor = earlier.optional("cursor");
       pending.addAll(earlier.texts("pending"));
@@ -154,24 +148,6 @@ final class Positions {
       pending.remove(room);
       rememberLeft(room, rooms.remove(room));
     }
-  }
-
-  /**
-   * A room may have forgotten its keys, so a post that was tried without a position can come twice.
-   */
-  synchronized boolean isRepeat(Message notice) {
-    if (!notice.is("post") || notice.optional("key") == null) {
-      return false;
-    }
-    String id = notice.room() + "\n" + notice.text("author") + "\n" + notice.text("key");
-    if (olderKeys.contains(id) || !keys.add(id)) {
-      return true;
-    }
-    if (keys.size() >= KEYS_REMEMBERED) {
-      olderKeys = keys;
-      keys = new HashSet<>();
-    }
-    return false;
   }
 
   private void rememberLeft(String room, @Nullable String last) {

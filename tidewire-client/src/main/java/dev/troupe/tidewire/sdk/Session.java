@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class Session {
   private static final long FIRST_BACKOFF_MILLIS = 200;
   private static final long LONGEST_BACKOFF_MILLIS = 5000;
+
+  /** Only a connection that has served for so long resets the backoff. */
+  private static final long LASTING_MILLIS = 30_000;
+
   private static final long SOURCES_MILLIS = 30_000;
   private static final int BAD_TOKEN = 4001;
   private static final int DISCONNECTED = 4007;
@@ -119,7 +123,7 @@ final class Session {
     } else if (notice.is("signed_in") && !positions.adopt(notice.text("user"))) {
       close(Ending.of("another_user")); // What one user has written must not be posted as another.
     } else if (notice.is("signed_in")) {
-      failures = 0;
+      from.after(LASTING_MILLIS, () -> failures = 0);
       use(from, notice.flag("durable"));
       if (!options.isTokenFixed()) {
         long lead = notice.number("time") - platform.steadyMillis();
@@ -146,9 +150,7 @@ final class Session {
     openPosts.forEach(post -> post.onNotice(notice));
     positions.advance(notice);
     interests.onNotice(notice);
-    if (!positions.isRepeat(notice)) {
-      OkHttpPlatform.reporting(() -> emit(notice));
-    }
+    OkHttpPlatform.reporting(() -> emit(notice));
   }
 
   private void emit(Message it) {

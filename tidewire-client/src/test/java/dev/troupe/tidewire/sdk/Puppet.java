@@ -1,8 +1,10 @@
 package dev.troupe.tidewire.sdk;
 
 import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * since.
  */
 final class Puppet implements Platform, Listener {
-  private static final Gson GSON = new Gson();
+  private static final Gson GSON = new GsonBuilder().serializeNulls().create();
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Map<Long, Runnable> timers = new HashMap<>();
@@ -142,7 +144,7 @@ final class Puppet implements Platform, Listener {
   }
 
   private void settle(long id, @Nullable Object value, @Nullable Throwable failure) {
-    var outcome = Message.typed("settle").put("id", id).put("value", GSON.toJsonTree(value));
+    var outcome = Message.typed("settle").put("id", id).put("value", jsonOf(value));
     if (failure != null) {
       var refusal = (RequestException) Objects.requireNonNull(failure.getCause());
       outcome.put("reason", refusal.reason()).put("mayTakeEffect", refusal.mayTakeEffect());
@@ -163,7 +165,26 @@ final class Puppet implements Platform, Listener {
   }
 
   private static Message fieldsOf(Object value) {
-    return new Message(GSON.toJsonTree(value).getAsJsonObject());
+    return new Message(jsonOf(value).getAsJsonObject());
+  }
+
+  private static JsonElement jsonOf(@Nullable Object value) {
+    JsonElement json = GSON.toJsonTree(value);
+    dropNullFields(json);
+    return json;
+  }
+
+  /** As the server leaves them out. A null inside {@code data} is the application's. */
+  private static void dropNullFields(JsonElement json) {
+    if (json instanceof JsonArray items) {
+      items.forEach(Puppet::dropNullFields);
+    } else if (json instanceof JsonObject fields) {
+      fields.entrySet().removeIf(field -> field.getValue().isJsonNull());
+      fields.keySet().stream()
+          .filter(name -> !name.equals("data"))
+          .map(fields::get)
+          .forEach(Puppet::dropNullFields);
+    }
   }
 
   private static Message fieldsOf(Ending ending) {
@@ -240,6 +261,11 @@ final class Puppet implements Platform, Listener {
   @Override
   public void onErased(Place place) {
     emit("erased", fieldsOf(place));
+  }
+
+  @Override
+  public void onSignal(String room, String author, JsonElement data) {
+    emit("signal", Message.typed("").put("room", room).put("author", author).put("data", data));
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.troupe.tidewire.sdk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonParser;
 import com.google.gson.JsonPrimitive;
@@ -14,6 +15,8 @@ import dev.troupe.tidewire.gateway.Limits;
 import dev.troupe.tidewire.gateway.Server;
 import dev.troupe.tidewire.gateway.Tokens;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +29,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import okhttp3.OkHttpClient;
 import org.awaitility.Awaitility;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -192,6 +197,71 @@ class RealServersTest {
     assertThat(failureOf(bob.post(room, "hello")).reason()).isEqualTo("not_in_room");
   }
 
+  /** W2550. */
+  @Test
+  void theLargestDataThatTheServerTakesComesInEveryMessage() {
+    var heard = new Heard();
+    Tidewire ada = connect("ada", heard, null, 0);
+    ada.join("hall").join();
+    JsonElement deepest = new JsonPrimitive(1);
+    for (int level = 1; level < 500; level++) {
+      var outer = new JsonArray();
+      outer.add(deepest);
+      deepest = outer;
+    }
+    List<JsonElement> extremes =
+        List.of(
+            deepest,
+            new JsonPrimitive(new BigInteger("9".repeat(1000))),
+            new JsonPrimitive(BigInteger.TEN.pow(70)),
+            new JsonPrimitive(new BigDecimal("-1." + "7".repeat(980) + "E-999999999")));
+
+    for (JsonElement data : extremes) {
+      heard.posts.clear();
+      ada.post("hall", new Draft(null, data, null)).join();
+      Awaitility.await().atMost(PATIENCE).until(() -> !heard.posts.isEmpty());
+
+      assertThat(
+              Stream.of(
+                  heard.posts.element(),
+                  ada.history("hall", null, 1).join().posts().getFirst(),
+                  ada.conversations(null, 1).join().conversations().getFirst().last()))
+          .extracting(post -> String.valueOf(post.data()))
+          .containsOnly(data.toString());
+    }
+  }
+
+  /** W2553. */
+  @Test
+  void whatJsonOrUnicodeCannotSayIsRefusedAtOnce() {
+    Tidewire ada = connect("ada", new Heard(), null, 0);
+    ada.join("hall").join();
+
+    for (Draft draft :
+        List.of(
+            new Draft(null, new JsonPrimitive(Double.NaN), null),
+            new Draft("half a turtle: " + "🐢".charAt(0), null, null))) {
+      assertThat(failureOf(ada.post("hall", draft)))
+          .returns("invalid", RequestException::reason)
+          .returns(false, RequestException::mayTakeEffect);
+    }
+    assertThat(ada.history("hall", null, 10).join().posts()).isEmpty();
+  }
+
+  /** W2554. */
+  @Test
+  void clientsThatShareAnHttpClientTakeNoneOfItsPlaces() {
+    var shared = new OkHttpClient();
+    shared.dispatcher().setMaxRequests(1);
+
+    for (String user : List.of("ada", "bob")) {
+      var heard = new Heard();
+      clients.add(optionsOf(user, 0).http(shared).connect(heard));
+      heard.await("on n0");
+    }
+    assertThat(shared.dispatcher().runningCallsCount()).isZero();
+  }
+
   private Server serve(int node) {
     var hooks =
         new Hooks() {
@@ -211,17 +281,16 @@ class RealServersTest {
   }
 
   private Tidewire connect(String user, Listener listener, @Nullable String snapshot, int node) {
-    Tidewire client =
-        Tidewire.options()
-            .url(
-                () ->
-                    CompletableFuture.completedFuture(servers.get(node).gateway().uri().toString()))
-            .token(tokens.sign(user, Duration.ofHours(1)))
-            .patience(PATIENCE)
-            .resume(snapshot)
-            .connect(listener);
+    Tidewire client = optionsOf(user, node).resume(snapshot).connect(listener);
     clients.add(client);
     return client;
+  }
+
+  private Options optionsOf(String user, int node) {
+    return Tidewire.options()
+        .url(() -> CompletableFuture.completedFuture(servers.get(node).gateway().uri().toString()))
+        .token(tokens.sign(user, Duration.ofHours(1)))
+        .patience(PATIENCE);
   }
 
   private static RequestException failureOf(CompletableFuture<?> request) {
