@@ -2,6 +2,21 @@
 groups:
   - name: troupe
     rules:
+      # A dead node has no series, and soon leaves the view. So these three look back at what there was.
+      - alert: TroupeNodeDown
+        expr: up == 0 and on (job, instance) last_over_time(troupe_members[1d])
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The node does not answer. Start it on its disk, or replace it. Run troupe status on another."}
+      - alert: TroupeMembersLost
+        expr: max by (job) (troupe_members) < max by (job) (max_over_time(troupe_members[1h]))
+        labels: {severity: warning}
+        annotations: {summary: "The cluster has fewer members than within the last hour. Unless you drained a node, replace it."}
+      - alert: TroupeClusterDown
+        expr: max by (job) (last_over_time(troupe_members[1d])) unless on (job) troupe_members
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No node of the cluster answers. Start them all on their disks."}
       - alert: TroupeNodeOutOfReach
         expr: troupe_peers_reachable < troupe_members - 1
         for: 2m
