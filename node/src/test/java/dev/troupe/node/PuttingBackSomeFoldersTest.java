@@ -208,7 +208,7 @@ class PuttingBackSomeFoldersTest {
     return cluster.builder(name).set("shards", "64").onFailure(_ -> {});
   }
 
-  /** Returns the first status without a problem. */
+  /** Returns the first status whose only problem, if any, is that shards wait after a loss. */
   private Status restart(List<String> names, List<String> fromBackup) {
     names.stream().filter(nodes::containsKey).map(nodes::get).forEach(Node::close);
     for (String name : names) {
@@ -220,7 +220,16 @@ class PuttingBackSomeFoldersTest {
               .start());
     }
     nodes.values().forEach(node -> node.awaitReady(PATIENCE));
-    return await().atMost(PATIENCE).until(this::status, status -> status.problems().isEmpty());
+    Status status =
+        await()
+            .atMost(PATIENCE)
+            .until(
+                this::status,
+                it -> it.problems().stream().allMatch(each -> each.contains("shards are stopped")));
+    assertThat(status.problems().isEmpty())
+        .as("%s", status)
+        .isEqualTo(status.warnings().stream().noneMatch(it -> it.contains("MAY BE LOST")));
+    return status;
   }
 
   private List<String> lostWrites() {

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -90,6 +91,7 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
 
   private Requests requests = Requests.NONE;
   private volatile boolean hasOldFolder;
+  private volatile Set<String> membersOnDisk = Set.of();
   private volatile BooleanSupplier isSick = () -> false;
   private boolean hasWholeDisk = true;
   private Optional<NodeId> lastStart = Optional.empty();
@@ -297,6 +299,11 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
     host.execute(() -> predecessor.ifPresent(earlier -> standing.onTurnedAway(holder, earlier)));
   }
 
+  /** The names in the view that this start found on its disk. Any thread may ask. */
+  public Set<String> membersOnDisk() {
+    return membersOnDisk;
+  }
+
   /** How things stood at most a quarter of a second ago. */
   public MembershipStatus status() {
     return notices.status();
@@ -310,6 +317,7 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
 
   private void onLoaded() {
     loaded = true;
+    membersOnDisk = Set.copyOf(agreements.known().view().members().keySet());
     predecessor = Removals.predecessor(host.self().name(), agreements.known(), evidence());
     peers.others().forEach(gossip::tell);
     tick();

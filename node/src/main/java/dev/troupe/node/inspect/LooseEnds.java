@@ -13,7 +13,7 @@ import java.util.Map;
  * @param newcomers the unconfirmed, and those that may turn out so once they are admitted
  * @param disks the ids of former starts whose disks are waited for
  * @param losses what the cluster has on record as lost, in words
- * @param restoring whether every member has just been restored from a backup
+ * @param restoring whether every member of a backup has just been restored from it
  * @param backupsSound whether, besides, none has found a store missing or damaged
  * @param settling whether nodes are still joining or catching up, so that more may come to light
  */

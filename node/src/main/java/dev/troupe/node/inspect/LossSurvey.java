@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -94,11 +95,16 @@ final class LossSurvey {
   }
 
   List<String> problems() {
-    return running.isEmpty()
-        ? List.of()
-        : List.of(
-            running
-                + " accept connections but do not answer, so they are not gone. Look for a pause, or in the log for another release or a refused certificate");
+    var problems = new ArrayList<String>();
+    if (!running.isEmpty()) {
+      problems.add(
+          running
+              + " accept connections but do not answer, so they are not gone. Look for a pause, or in the log for another release or a refused certificate");
+    }
+    if (view.stoppedShards() > 0) {
+      problems.add(view.stoppedShards() + " shards are stopped until you run 'bin/troupe recover'");
+    }
+    return problems;
   }
 
   List<String> warnings() {
@@ -169,20 +175,29 @@ final class LossSurvey {
 
   /** Only then do the backups' different ages explain what looks like a loss. */
   boolean areBackupsSound() {
-    return answers.values().stream().allMatch(Vitals::soundBackup);
+    return holdsForEveryBackup(Vitals::soundBackup);
   }
 
   private boolean isSoundRestore() {
     return isRestoring() && areBackupsSound();
   }
 
-  /** A backup that lacks some node's folder may lack writes too. */
   private boolean isRestoring() {
+    return holdsForEveryBackup(Vitals::restoring);
+  }
+
+  /**
+   * A backup that lacks some node's folder may lack writes too. A node that no backup knows has
+   * joined since, and needs none.
+   */
+  private boolean holdsForEveryBackup(Predicate<Vitals> condition) {
+    List<String> backedUp =
+        answers.values().stream().flatMap(it -> it.backupsMembers().stream()).toList();
     Stream<String> former =
         Stream.concat(membership.removed().stream(), view.horizon().givenUp().stream())
             .map(NodeId::name);
-    return !membership.members().isEmpty()
-        && Stream.concat(membership.members().stream().map(Member::name), former)
-            .allMatch(name -> answers.get(name) instanceof Vitals it && it.restoring());
+    return !backedUp.isEmpty()
+        && Stream.concat(backedUp.stream(), former)
+            .allMatch(name -> answers.get(name) instanceof Vitals it && condition.test(it));
   }
 }

@@ -1,6 +1,7 @@
 package dev.troupe.node.inspect;
 
 import java.time.Duration;
+import java.util.Set;
 
 /** Whether this start is on a folder from a backup, which explains what would look like a loss. */
 public final class Restoration {
@@ -28,6 +29,11 @@ public final class Restoration {
         && (cameWithLogs || !needsLogs)
         && !node.state().hasLostStore()
         && !node.log().hasLostStore();
+  }
+
+  /** The nodes that were members when its backup was made. None if it runs on no backup. */
+  Set<String> members(InspectedNode node) {
+    return isRestored ? node.membership().membersOnDisk() : Set.of();
   }
 
   /** Whether the node has lately started on a backup, and no operator has finished that. */

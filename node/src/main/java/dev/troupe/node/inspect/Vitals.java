@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param logBlocked whether the reader of its console has stopped
  * @param restoring whether it has lately started on a folder from a backup
  * @param soundBackup whether it runs on a backup in which it has found no store missing or damaged
+ * @param backupsMembers the names in the view of the backup that it runs on, if it does
  * @param newestVersion the wire version of its release
  */
 public record Vitals(
@@ -73,6 +74,7 @@ public record Vitals(
     boolean logBlocked,
     boolean restoring,
     boolean soundBackup,
+    Set<String> backupsMembers,
     int newestVersion) {
   private static final int EXPORTS_NAMED = 5;
 
@@ -83,6 +85,7 @@ public record Vitals(
     detoured = Objects.requireNonNullElse(detoured, List.of());
     behind = Objects.requireNonNullElse(behind, Set.of());
     lagging = Objects.requireNonNullElse(lagging, Set.of());
+    backupsMembers = Objects.requireNonNullElse(backupsMembers, Set.of());
   }
 
   /** Of this node. It waits for nothing. */
@@ -123,6 +126,7 @@ public record Vitals(
         Spool.isConsoleBlocked(),
         subject.restoration().isUnderWay(),
         subject.restoration().seemsSound(subject),
+        subject.restoration().members(subject),
         Versions.NEWEST);
   }
 

@@ -36,6 +36,8 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("NullAway.Init")
 class RecoverTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final UnaryOperator<NodeBuilder> RENAMED =
+      it -> it.cluster("restored").set("machine", "another");
   private static final Logger COMMANDS =
       (Logger) LoggerFactory.getLogger("dev.troupe.node.admin.Commands");
 
@@ -88,9 +90,8 @@ class RecoverTest {
   @Test
   void aRestoreShowsNothingThatLooksLikeALossAndEndsWell() throws IOException {
     fillAndCrash(3);
-    UnaryOperator<NodeBuilder> renamed = it -> it.cluster("restored").set("machine", "another");
-    nodes.names().forEach(name -> renamed.apply(nodes.builder(name)).markRestored());
-    start(nodes.names(), renamed);
+    nodes.names().forEach(name -> RENAMED.apply(nodes.builder(name)).markRestored());
+    start(nodes.names(), RENAMED);
     awaitStatus("To finish the restore, run 'bin/troupe recover'");
     assertThat(operator.run("recover", "--moved", "--yes").err()).contains("leave out --moved");
     operator.run("confirm", "--yes", "n0", "n1", "n2");
@@ -110,12 +111,61 @@ class RecoverTest {
     assertThat(rooms.get("hall").history(null, 10, null).join().messages()).hasSize(1);
   }
 
+  /** D2556. */
+  @Test
+  void aNodeThatIsNewerThanTheBackupNeedsNone() throws IOException {
+    fillAndCrash(3);
+    nodes.names().forEach(name -> RENAMED.apply(nodes.builder(name)).markRestored());
+    nodes.initJoiner();
+    start(nodes.names(), RENAMED);
+    operator.run("confirm", "--yes", "n0", "n1", "n2");
+    awaitStatus("n3");
+
+    assertThat(awaitStatus("accept-loss")).contains("gone back to its backup");
+    var said = operator.run("recover", "--yes");
+
+    assertThat(said.status()).as("%s", said).isZero();
+    assertThat(said.err()).doesNotContain("LOST");
+    awaitStatus("All is well");
+  }
+
+  /** D2556. */
+  @Test
+  void aNodeThatTheBackupKnowsDoesNotPassForANewerOne() throws IOException {
+    fillAndCrash(3);
+    Files.move(folder.resolve("n2/data"), folder.resolve("lost"));
+    List.of("n0", "n1").forEach(name -> RENAMED.apply(nodes.builder(name)).markRestored());
+    start(nodes.names(), RENAMED);
+    awaitStatus("troupe recover");
+
+    assertThat(operator.run("recover", "--yes").err()).contains("MAY BE LOST");
+  }
+
+  /** D2555. */
+  @Test
+  void statusFailsWhileShardsWaitForTheirLossToBeAccepted() throws IOException {
+    fillAndCrash(5);
+    for (String name : List.of("n2", "n3", "n4")) {
+      Path data = folder.resolve(name).resolve("data");
+      Files.move(data.resolve("logs"), folder.resolve(name + "-logs"));
+    }
+    start(nodes.names(), it -> it.set("machine", "first"));
+    nodes.awaitReady(PATIENCE);
+    awaitStatus("DURABLE POSTS MAY BE LOST");
+
+    var said = operator.run("status", "--wait", "10");
+
+    assertThat(said.status()).as("%s", said).isEqualTo(ShowStatus.HAS_PROBLEMS);
+    assertThat(said.out()).contains("shards are stopped").doesNotContain("may be restarted");
+    operator.run("accept-loss");
+    assertThat(operator.run("status", "--wait", "120").status()).isZero();
+  }
+
   /** D1890. The parts that each backup lacks are given as a pattern. */
   @ParameterizedTest
   @ValueSource(strings = {"{logs*,has-bulk-store}", "logs/CURRENT", "state/CURRENT"})
   void backupsThatLackAPartDoNotPassForSound(String part) throws IOException {
     fillAndCrash(3);
-    UnaryOperator<NodeBuilder> renamed = it -> it.cluster("restored").set("machine", "another");
     var isLacking = folder.getFileSystem().getPathMatcher("glob:" + part);
     for (String name : nodes.names()) {
       Path data = folder.resolve(name).resolve("data");
@@ -124,9 +174,9 @@ class RecoverTest {
           Files.move(file, folder.resolve(name + "-" + file.getFileName()));
         }
       }
-      renamed.apply(nodes.builder(name)).markRestored();
+      RENAMED.apply(nodes.builder(name)).markRestored();
     }
-    start(nodes.names(), renamed);
+    start(nodes.names(), RENAMED);
     awaitStatus("troupe recover");
     operator.run("confirm", "--yes", "n0", "n1", "n2");
     awaitStatus("accept-loss");

@@ -73,6 +73,7 @@ class SurveyAilmentsTest {
             false,
             false,
             false,
+            Set.of(),
             0),
         Object::toString);
   }
