@@ -757,6 +757,9 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2031](D2031-stored-keys-outgrow-the-heap.md). A busy node's stored keys outgrow their share of the heap (*open*)
 - [D2032](D2032-a-late-write-hides-a-later-gap.md). A repair that is written late hides a later gap
 - [D2430](D2430-a-save-leaves-without-its-message.md). Beside an edit, a save is committed without its message
+- [T2431](T2431-lists-beside-edits-end-a-node.md). Lists of rooms with edits end a node, or never come
+- [T2432](T2432-a-summary-misreads-holes-and-cleared-records.md). A summary misreads a hole, and records that were cleared
+- [D2433](D2433-edits-outgrow-a-run.md). Edits make a run grow until its homes run out of memory
 - [N1970](N1970-a-watcher-gets-no-connection-on-saturated-cores.md). A watcher gets `NO_CONNECTION` on saturated cores
 - [D2180](D2180-the-log-words-a-restore-as-a-loss.md). A node's log words a restore as a loss
 - [T2300](T2300-live-is-told-at-a-late-relays-head.md). `Live` is told at the head of a relay that is late (*open*)

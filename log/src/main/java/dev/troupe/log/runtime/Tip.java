@@ -49,6 +49,11 @@ public final class Tip {
     return upkeep.isPending() ? last() : upkeep.amended() == 0 ? 0 : shown(upkeep.amended());
   }
 
+  /** Whether its log's last amendments may show in one read, and not in the next. */
+  public boolean isAmending() {
+    return upkeep.isPending();
+  }
+
   /** A random number, which changes only after a restore or a loss of logs. */
   public long epoch() {
     return epoch.id();

@@ -142,6 +142,7 @@ final class RunRows {
     }
   }
 
+  /** A run that has grown is split, or each edit would cost as much as all before it. */
   void rewrite(LogSlot slot, byte[] key, byte[] stored, UnaryOperator<Block> change) {
     List<Block> old = blocksOf(stored);
     List<Block> next = old.stream().map(change).toList();
@@ -149,7 +150,19 @@ final class RunRows {
       discard(slot, key, stored);
     } else if (!next.equals(old)) {
       delete(key, stored, Discarding.ERASED);
-      add(key, plain(next));
+      addInRuns(slot, next.stream().filter(it -> it.last() > slot.floor).toList());
+    }
+  }
+
+  /** The blocks must lie above the floor, since nobody looks for a run below it. */
+  private void addInRuns(LogSlot slot, List<Block> blocks) {
+    for (int from = 0, to = 0; from < blocks.size(); from = to) {
+      for (long bytes = 0; to < blocks.size() && bytes < Blocks.RUN_BYTES; to++) {
+        bytes += blocks.get(to).weight();
+      }
+      byte[] key = LogLayout.runKey(slot.shard, slot.name, blocks.get(to - 1).last());
+      deleteIfPresent(key);
+      add(key, plain(blocks.subList(from, to)));
     }
   }
 

@@ -41,6 +41,7 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
   private @Nullable Entries recovered;
   private long recoveredVersion;
   private boolean isNearlyFull;
+  private long payloadBytesRead;
   private long memoryBytes = super.memoryBytes();
   private IntConsumer onWritten = _ -> {};
   private Runnable onRow = () -> {};
@@ -99,6 +100,7 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
       @Override
       public byte[] read(int volume, Range range) {
         onRow.run();
+        payloadBytesRead += range.length();
         return super.read(volume, range);
       }
     };
@@ -187,6 +189,11 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
   @Override
   public long memoryBytes() {
     return memoryBytes;
+  }
+
+  /** How much has been read from its volumes so far. */
+  public long payloadBytesRead() {
+    return payloadBytesRead;
   }
 
   /** From now on it says so, or not. */

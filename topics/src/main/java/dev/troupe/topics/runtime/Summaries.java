@@ -1,6 +1,7 @@
 package dev.troupe.topics.runtime;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import dev.troupe.log.runtime.DurableKind;
@@ -17,12 +18,15 @@ import dev.troupe.topics.TopicUnavailableException;
 import dev.troupe.topics.owner.OwnedKind;
 import dev.troupe.topics.wire.TopicEntry;
 import dev.troupe.topics.wire.TopicMessage;
+import java.io.Serial;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +36,33 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: it shows only what is acknowledged. The highest head of a majority has all of that,
  * and at most one block more. If the seats cannot tell, the owner's head decides about that block.
  */
-record Summaries(DurableKind<?> logs, Class<?> type, OwnedKind.Parts parts) {
-  private static final int LARGEST_PAGE = 512;
+final class Summaries {
   private static final int PAGE_BYTES = 128 << 10;
+
+  /** Each takes up to 24 kB. */
+  private static final int MOST_CENSUSES = 256;
+
+  /** A read has met a record that was cleared after its head was found. */
+  private static final class OldHead extends RuntimeException {
+    @Serial private static final long serialVersionUID = 1;
+  }
+
+  private final DurableKind<?> logs;
+  private final Class<?> type;
+  private final OwnedKind.Parts parts;
+
+  /** By id, the last used last. It guards itself. */
+  private final LinkedHashMap<String, MessageCensus> censuses = new LinkedHashMap<>();
+
+  Summaries(DurableKind<?> logs, Class<?> type, OwnedKind.Parts parts) {
+    this.logs = logs;
+    this.type = type;
+    this.parts = parts;
+  }
+
+  DurableKind<?> logs() {
+    return logs;
+  }
 
   CompletableFuture<Map<String, Long>> latestTimes(Collection<String> ids) {
     return onAWorker(logs.find(ids))
@@ -51,12 +79,7 @@ record Summaries(DurableKind<?> logs, Class<?> type, OwnedKind.Parts parts) {
       @Nullable Position readThrough,
       @Nullable Position joinedAt,
       Supplier<CompletableFuture<Position>> head) {
-    return tipOf(id, head)
-        .thenCompose(
-            found ->
-                found
-                    .map(tip -> read(id, tip, readThrough, joinedAt))
-                    .orElseGet(() -> completedFuture(new Summary<>(null, 0))));
+    return atItsTip(id, head, new Summary<>(null, 0), tip -> read(id, tip, readThrough, joinedAt));
   }
 
   CompletableFuture<List<String>> ids(int shard) {
@@ -76,13 +99,15 @@ record Summaries(DurableKind<?> logs, Class<?> type, OwnedKind.Parts parts) {
 
   CompletableFuture<ScanPage<Object>> scan(
       String id, long after, int enoughBytes, Supplier<CompletableFuture<Position>> head) {
-    return tipOf(id, head)
-        .thenCompose(
-            found ->
-                found
-                    .filter(tip -> after < tip.last())
-                    .map(tip -> scan(id, tip, Math.max(0, after), Math.max(1, enoughBytes)))
-                    .orElseGet(() -> completedFuture(new ScanPage<>(List.of(), false))));
+    var none = new ScanPage<>(List.of(), false);
+    return atItsTip(
+        id,
+        head,
+        none,
+        tip ->
+            after < tip.last()
+                ? scan(id, tip, Math.max(0, after), Math.max(1, enoughBytes))
+                : completedFuture(none));
   }
 
   private CompletableFuture<ScanPage<Object>> scan(
@@ -91,7 +116,7 @@ record Summaries(DurableKind<?> logs, Class<?> type, OwnedKind.Parts parts) {
         .thenApply(
             page ->
                 new ScanPage<>(
-                    page.all().stream().map(it -> mustOpen(id, tip, it)).toList(),
+                    unlessCleared(page.all()).stream().map(it -> mustOpen(id, tip, it)).toList(),
                     !page.all().isEmpty() && tip.beforeNext(page.last()) < tip.last()));
   }
 
@@ -104,14 +129,45 @@ record Summaries(DurableKind<?> logs, Class<?> type, OwnedKind.Parts parts) {
             .formatted(record.offset(), id));
   }
 
-  private CompletableFuture<Optional<Tip>> tipOf(
-      String id, Supplier<CompletableFuture<Position>> head) {
-    return find(id)
-        .thenCompose(
-            found ->
-                found
-                    .map(it -> tipOf(it, head))
-                    .orElseGet(() -> completedFuture(Optional.empty())));
+  /** Only the owner can finish a clearing that few seats know of, so a second try asks it. */
+  private <T> CompletableFuture<T> atItsTip(
+      String id,
+      Supplier<CompletableFuture<Position>> head,
+      T ifNone,
+      Function<Tip, CompletableFuture<T>> read) {
+    Function<Optional<Tip>, CompletableFuture<T>> readIfAny =
+        tip -> tip.map(read).orElseGet(() -> completedFuture(ifNone));
+    CompletableFuture<T> first =
+        find(id)
+            .thenCompose(
+                found ->
+                    found
+                        .map(it -> tipOf(it, head))
+                        .orElseGet(() -> completedFuture(Optional.empty())))
+            .thenCompose(readIfAny);
+    CompletableFuture<T> second =
+        ifHeadIsOld(
+            first, () -> head.get().thenCompose(it -> tipReaching(id, it)).thenCompose(readIfAny));
+    return ifHeadIsOld(
+        second,
+        () ->
+            failedFuture(
+                new TopicUnavailableException(
+                    "Topic %s is being cleared; try again".formatted(id))));
+  }
+
+  private static <T> CompletableFuture<T> ifHeadIsOld(
+      CompletableFuture<T> read, Supplier<CompletableFuture<T>> instead) {
+    return read.exceptionallyCompose(
+        failure -> failure.getCause() instanceof OldHead ? instead.get() : failedFuture(failure));
+  }
+
+  /** Every entry has a first byte, and a read leaves out what its tip knows to be cleared. */
+  private static List<LogRecord> unlessCleared(List<LogRecord> page) {
+    if (page.stream().anyMatch(it -> it.payload().length() == 0)) {
+      throw new OldHead();
+    }
+    return page;
   }
 
   /** It has all that was acknowledged when the log was listed. */
@@ -137,48 +193,71 @@ record Summaries(DurableKind<?> logs, Class<?> type, OwnedKind.Parts parts) {
       String id, Tip tip, @Nullable Position readThrough, @Nullable Position joinedAt) {
     long withheld = joinedAt == null ? 0 : offsetOf(joinedAt, tip, tip.began());
     long after = Math.max(withheld, readThrough == null ? 0 : offsetOf(readThrough, tip, 0));
-    return lastMessage(id, tip, withheld, 0, 1)
+    return lastMessage(id, tip, withheld, tip.last(), 1)
         .thenCombine(
-            count(id, tip, after, 0),
+            count(id, tip, after),
             (newest, unread) ->
-                new Summary<>(
-                    newest
-                        .filter(it -> it.offset() > withheld)
-                        .map(it -> open(id, tip, it))
-                        .orElse(null),
-                    unread));
+                new Summary<>(newest.map(it -> open(id, tip, it)).orElse(null), unread));
   }
 
-  /** It reads back over notices, in pages that grow. */
+  /** Above the last notice, only a hole or a later withdrawal makes it read more than one. */
   private CompletableFuture<Optional<LogRecord>> lastMessage(
-      String id, Tip tip, long withheld, long skipped, int records) {
-    return onAWorker(logs.newest(id, tip, skipped, records))
+      String id, Tip tip, long withheld, long through, int count) {
+    if (through <= withheld) {
+      return completedFuture(Optional.empty());
+    }
+    if (through > tip.amended()) {
+      return lastAmong(id, tip, withheld, through, count);
+    }
+    return censusOf(id, tip)
+        .newestBetween(withheld, through)
+        .thenCompose(newest -> lastAmong(id, tip, withheld, newest, 1));
+  }
+
+  private CompletableFuture<Optional<LogRecord>> lastAmong(
+      String id, Tip tip, long withheld, long through, int count) {
+    return readBack(id, tip, withheld, through, count)
         .thenCompose(
             page -> {
               Optional<LogRecord> found =
                   page.reversed().stream().filter(it -> !TopicEntry.isNotice(it)).findFirst();
-              return found.isPresent()
-                      || page.size() < records
-                      || page.getFirst().offset() <= withheld
+              return found.isPresent() || page.isEmpty()
                   ? completedFuture(found)
-                  : lastMessage(
-                      id, tip, withheld, skipped + records, Math.min(8 * records, LARGEST_PAGE));
+                  : lastMessage(id, tip, withheld, page.getFirst().offset() - 1, 2 * page.size());
             });
   }
 
-  /** Only the records up to the last notice need be looked at. */
-  private CompletableFuture<Long> count(String id, Tip tip, long after, long soFar) {
-    if (after >= tip.amended() || soFar > Summary.EXACT_UP_TO) {
-      return onAWorker(logs.countAfter(id, tip, after)).thenApply(rest -> soFar + rest);
-    }
-    return onAWorker(logs.read(id, tip, after, tip.amended(), PAGE_BYTES))
+  private CompletableFuture<Long> count(String id, Tip tip, long after) {
+    return onAWorker(logs.keptAfter(id, tip, after))
         .thenCompose(
-            page ->
-                count(
-                    id,
-                    tip,
-                    page.all().isEmpty() ? tip.amended() : page.last(),
-                    soFar + page.all().stream().filter(it -> !TopicEntry.isNotice(it)).count()));
+            first ->
+                first >= tip.amended()
+                    ? completedFuture(tip.countBetween(first, tip.last()))
+                    : censusOf(id, tip)
+                        .countAfter(first)
+                        .thenApply(it -> it + tip.countBetween(tip.amended(), tip.last())));
+  }
+
+  private MessageCensus censusOf(String id, Tip tip) {
+    MessageCensus.Pages pages = (through, count) -> readBack(id, tip, 0, through, count);
+    synchronized (censuses) {
+      MessageCensus last = censuses.get(id);
+      MessageCensus census =
+          last != null && last.isOf(tip)
+              ? last
+              : new MessageCensus(tip, last, pages, PAGE_BYTES, parts.codec());
+      censuses.putLast(id, last != null && last.isLaterThan(tip) ? last : census);
+      if (censuses.size() > MOST_CENSUSES) {
+        censuses.pollFirstEntry();
+      }
+      return census;
+    }
+  }
+
+  private CompletableFuture<List<LogRecord>> readBack(
+      String id, Tip tip, long after, long through, int count) {
+    return onAWorker(logs.readBack(id, tip, after, through, count, PAGE_BYTES))
+        .thenApply(Summaries::unlessCleared);
   }
 
   /**

@@ -38,6 +38,13 @@ public final class TopicEntry implements Trace.Carrier {
   /** Enough for the milliseconds until the year 10000. */
   private static final int TIME_BYTES = 6;
 
+  /** What an entry has before its message. Every version can decode it. */
+  public record Front(long millis, @Nullable Key key, @Nullable Revision revision) {
+    public static Front of(Bytes entry, Codec codec) {
+      return decodeFront(new Input().wrap(entry.toArray(), 0, entry.length()), codec);
+    }
+  }
+
   /** Null until a frame is {@linkplain #placeAfter placed}, before any subscriber sees it. */
   private @Nullable Position position;
 
@@ -94,6 +101,18 @@ public final class TopicEntry implements Trace.Carrier {
     if (revision != null) {
       codec.encodeBriefly(revision, out);
     }
+  }
+
+  /** Reads what {@link #encodeFront} has written, and leaves the message. */
+  private static Front decodeFront(Input in, Codec codec) {
+    int flags = in.readByte();
+    long millis = 0;
+    for (int index = 0; (flags & HAS_TIME) != 0 && index < TIME_BYTES; index++) {
+      millis = millis << Byte.SIZE | (in.readByte() & 0xff);
+    }
+    Key key = decodeKey(flags, in, codec);
+    return new Front(
+        millis, key, (flags & HAS_REVISION) != 0 ? codec.decode(in, Revision.class) : null);
   }
 
   /** A whole entry, for a message that is encoded already. */
@@ -190,16 +209,11 @@ public final class TopicEntry implements Trace.Carrier {
   private Update<Object> decode(byte[] bytes, String topic, Class<?> type, Codec codec) {
     try {
       Input in = new Input().wrap(bytes, 0, bytes.length);
-      int flags = in.readByte();
-      long millis = 0;
-      for (int index = 0; (flags & HAS_TIME) != 0 && index < TIME_BYTES; index++) {
-        millis = millis << Byte.SIZE | (in.readByte() & 0xff);
-      }
-      Key key = decodeKey(flags, in, codec);
-      Revision revision = (flags & HAS_REVISION) != 0 ? codec.decode(in, Revision.class) : null;
+      Front front = decodeFront(in, codec);
       Object message = codec.decode(in, type);
       trace = in.remaining() > 0 ? codec.decode(in, Trace.class) : null;
-      return new Event.Published<>(topic, position(), key, message, millis, revision);
+      return new Event.Published<>(
+          topic, position(), front.key(), message, front.millis(), front.revision());
     } catch (DecodeException failure) {
       LOG.warn(
           "The subscribers of topic '{}' on this node get a gap at {}: {}. Deploy a new type everywhere before you publish it",

@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -134,6 +135,16 @@ final class RevisedCluster {
         .flatMap(machine -> LogDisk.of(machine).records().stream())
         .map(bytes -> new String(bytes.toArray(), ISO_8859_1))
         .collect(Collectors.joining());
+  }
+
+  /** The bytes of messages that all disks read during an action. */
+  long bytesReadBy(Runnable action) {
+    LongSupplier soFar =
+        () ->
+            simulation.machines().stream().mapToLong(it -> LogDisk.of(it).payloadBytesRead()).sum();
+    long before = soFar.getAsLong();
+    action.run();
+    return soFar.getAsLong() - before;
   }
 
   static long offsetIn(Receipt receipt) {

@@ -23,6 +23,7 @@ import dev.troupe.topics.simulation.RevisedCluster.Say;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -183,6 +184,23 @@ class RevisionsTest {
 
     nodes.simulation.runFor(TO_SETTLE);
     assertThat(nodes.onDisks()).contains("before").doesNotContain("secret");
+  }
+
+  /** D2433. */
+  @Test
+  void anEditCostsNoMoreForTheEditsOfItsNeighbours() {
+    String large = "x".repeat(100_000);
+    IntStream.range(0, 20).forEach(it -> nodes.say("small " + it));
+    IntConsumer enlarge =
+        offset -> {
+          nodes.ask(null, ticket -> new Replace(offset, large, ticket));
+          var page = nodes.retried(it -> nodes.topic(it).scan(offset - 1, 1));
+          assertThat(page.messages().getFirst().message()).isEqualTo(large);
+        };
+    IntStream.range(1, 20).forEach(enlarge);
+    nodes.simulation.runFor(TO_SETTLE);
+
+    assertThat(nodes.bytesReadBy(() -> enlarge.accept(20))).isLessThan(10L * large.length());
   }
 
   @Test
