@@ -66,7 +66,8 @@ public interface Saved<S> {
    * way too. So later handlers see state that may yet be lost, and must not reveal it. That suits a
    * process that serves many callers, each of which needs a save.
    *
-   * @param then runs in the process once {@code next} or a later state is on three disks
+   * @param then runs in the process once {@code next} or a later state is on three disks, and after
+   *     those of earlier saves aside
    */
   void saveAside(Context<?> self, S next, Context.Callback<S> then);
 

@@ -56,6 +56,9 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   private volatile Value<S> value;
   private @Nullable Staged<S> staged;
 
+  /** Saves aside that share a commit are confirmed in order, each behind the one before. */
+  private @Nullable CompletableFuture<?> lastAside;
+
   /** Null until it has had one. */
   private volatile @Nullable Reminders reminders;
 
@@ -148,7 +151,10 @@ final class SavedRun<S> extends Pause implements Saved<S> {
     }
     List<Save<S>> saves = List.copyOf(batch.saves);
     batch.saves.clear();
-    var _ = commit.thenRun(() -> saves.forEach(save -> save.future().complete(save.state())));
+    log.keepNameUntilSaved();
+    Runnable confirm = () -> saves.forEach(save -> save.future().complete(save.state()));
+    lastAside =
+        lastAside == null ? commit.thenRun(confirm) : commit.runAfterBoth(lastAside, confirm);
     return CompletableFuture.completedFuture(true);
   }
 

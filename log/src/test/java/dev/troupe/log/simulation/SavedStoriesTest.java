@@ -14,10 +14,12 @@ import dev.troupe.log.Saved;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.log.runtime.LogStatus;
 import dev.troupe.names.Kept;
+import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.names.simulation.node.WholeNode;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Bytes;
+import dev.troupe.process.Context;
 import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
@@ -27,6 +29,7 @@ import dev.troupe.state.disk.Storage;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -93,6 +96,37 @@ class SavedStoriesTest {
     simulation.machines().forEach(Machine::start);
     cluster.awaitReady();
     assertThat(add(0, "ada", 0)).isEqualTo(new Outcome.Replied<>(100L));
+  }
+
+  /** D2563. */
+  @Test
+  void theCallbacksOfSavesAsideKeepTheirOrder() {
+    start(5);
+    add(0, "ada", 100);
+    List<Long> told = new ArrayList<>();
+    Pid<Long> watcher = cluster.node(0).processes().spawn((_, sum) -> told.add(sum));
+
+    IntStream.range(0, 10).forEach(_ -> counter(0, "ada").send(new Add(-1, watcher)));
+    simulation.runFor(TIMEOUT);
+
+    assertThat(told).hasSize(10).isSortedAccordingTo(Comparator.reverseOrder());
+  }
+
+  /** D2562. */
+  @Test
+  void whatAStopHookSavesAsideOutlastsAMove() {
+    start(5);
+    List<Kept<Add>> visitors =
+        IntStream.range(0, 300)
+            .mapToObj(id -> cluster.node(1).<Add>kept("visitor", "" + id))
+            .toList();
+    visitors.forEach(visitor -> cluster.await(visitor.start(Placement.on("n0"))));
+
+    cluster.await(cluster.node(0).drain());
+
+    assertThat(visitors)
+        .extracting(visitor -> cluster.await(visitor.<Long>ask(it -> new Add(0, it), TIMEOUT)))
+        .containsOnly(1L);
   }
 
   @Test
@@ -379,8 +413,24 @@ class SavedStoriesTest {
 
   private void declare(WholeNode node) {
     node.cluster().register(Add.class);
-    SavingNode.install(simulation, node)
-        .keepSaved("counter", Total.class, new Total(0, Bytes.EMPTY), this::counter);
+    var saving = SavingNode.install(simulation, node);
+    saving.keepSaved("counter", Total.class, new Total(0, Bytes.EMPTY), this::counter);
+    saving.keepSaved("visitor", Total.class, new Total(0, Bytes.EMPTY), this::visitor);
+  }
+
+  /** It counts its own ends. */
+  private Behavior<Add> visitor(Saved<Total> total) {
+    return new Behavior<>() {
+      @Override
+      public void onMessage(Context<Add> self, Add add) {
+        add.reply().send(total.get().sum());
+      }
+
+      @Override
+      public void onStop(Context<Add> self, Reason reason) {
+        total.saveAside(self, new Total(total.get().sum() + 1, Bytes.EMPTY), _ -> {});
+      }
+    };
   }
 
   private Behavior<Add> counter(Saved<Total> total) {
