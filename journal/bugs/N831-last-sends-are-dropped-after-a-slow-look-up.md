@@ -13,4 +13,6 @@
 **Test.** `UnfoundHolderTest#anEndIsNormalOnlyIfTheLastWordsHaveLeft` replaces the marked `lastWordsOutlastASlowLookUp`. Eight tests of such drops expected `NORMAL`, and now demand the new reason at the same times.
 The fault run's `ParcelCheck` accepts it only from a courier whose parcel is lost, and still demands a fault for that loss.
 
-**Cost.** A process that is linked to such a sender dies unless it traps exits. A sender that nobody watches still loses the message unseen, as it does by pid.
+**Cost.** A process that is linked to such a sender dies unless it traps exits.
+
+**The rest.** A sender that nobody watched still lost its message unseen. No signal is due for such a one, so its outbox now goes on for its full time, if it also has no link, name or other attachment. It looks again every 300 ms, so a watch that comes meanwhile fires in time. `UnfoundHolderTest#theLastWordsOfASenderThatNobodyWatchesOutlastASlowLookUp` failed before. What is left is signalled, as P2 demands.

@@ -10,12 +10,13 @@ import java.util.concurrent.CompletableFuture;
  * Whichever process holds a cluster-wide name.
  *
  * <p>The holder is looked up once and cached until it lets go. Meanwhile messages wait with their
- * sender, in order, for up to 10 s, or 3.5 s after a process's last handler. If too many wait,
- * {@link #send} holds its caller back, and at last throws {@link NameUnavailableException}. An
- * {@link #offer} waits for the look-up, or is refused. If a plain send is dropped, a process hears
- * of it in {@link dev.troupe.process.Behavior#onUndelivered}; a thread or a script, which has no
- * callbacks, monitors the name or uses {@link #sendTracked}. The messages of one process or thread
- * keep their order whether it sends them by name or to the holder's pid.
+ * sender, in order, for up to 10 s, or 3.5 s after the last handler of a process that is watched,
+ * linked or named. If too many wait, {@link #send} holds its caller back, and at last throws {@link
+ * NameUnavailableException}. An {@link #offer} waits for the look-up, or is refused. If a plain
+ * send is dropped, a process hears of it in {@link dev.troupe.process.Behavior#onUndelivered}; a
+ * thread or a script, which has no callbacks, monitors the name or uses {@link #sendTracked}. The
+ * messages of one process or thread keep their order whether it sends them by name or to the
+ * holder's pid.
  *
  * <p>A monitor binds to the holder of the moment, and fires if none is found within 4 s. It also
  * fires when a later send by this name is dropped, if that came from the monitoring process or from

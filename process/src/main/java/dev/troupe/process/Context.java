@@ -141,7 +141,8 @@ public interface Context<M> extends Spawner {
 
   /**
    * Stops, and replies after {@link Behavior#onStop} but before anyone sees the death. An entity
-   * that stops in order replies only once the cluster has stored its end.
+   * that stops in order replies only once the cluster has stored its end, and not at all if it
+   * crashes first.
    */
   <R> void stopAndReply(Reason reason, Pid<R> caller, R reply);
 }

@@ -32,8 +32,9 @@ public sealed interface Reason {
   Reason CALLING_SELF = Standard.CALLING_SELF;
 
   /**
-   * Stands for {@link #NORMAL} if the process has finished its work, but one of its last messages
-   * could not reach the holder of a name in time. A transient child that ends so is not restarted.
+   * Stands for {@link #NORMAL} if the process has finished its work, but a message that it sent by
+   * name was dropped, and no {@link Behavior#onUndelivered} of its own has taken that back. A
+   * transient child that ends so is not restarted.
    */
   Reason SENDS_DROPPED = new Failed("it has ended, but its last messages by name were dropped");
 

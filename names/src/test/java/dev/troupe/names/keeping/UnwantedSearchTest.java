@@ -116,14 +116,17 @@ class UnwantedSearchTest {
     results.add(room(CUT_OFF).reach());
   }
 
+  /** It is the watch that cuts the look-up short. */
   private void killAndDrop(Consumer<Context<String>> send) {
-    kill(send);
+    var _ = cluster.node(CUT_OFF).processes().whenDown(kill(send));
     cluster.simulation().runFor(ProcessTiming.AFTER_THE_END.plusMillis(10));
   }
 
-  private void kill(Consumer<Context<String>> use) {
-    cluster.node(CUT_OFF).processes().kill(spawn(use));
+  private Pid<String> kill(Consumer<Context<String>> use) {
+    Pid<String> pid = spawn(use);
+    cluster.node(CUT_OFF).processes().kill(pid);
     cluster.simulation().runFor(ofMillis(1));
+    return pid;
   }
 
   private Pid<String> spawn(Consumer<Context<String>> use) {

@@ -20,6 +20,7 @@ final class Broadcast<M> extends OutboxEntry {
   private final Supplier<? extends RuntimeException> unsent;
   private final CompletableFuture<Integer> sent = new CompletableFuture<>();
   private List<AnyPid<M>> receivers = List.of();
+  private @Nullable Throwable whyUnsent;
 
   private Broadcast(
       EngineCore engine, M message, int bytes, Supplier<? extends RuntimeException> unsent) {
@@ -56,8 +57,8 @@ final class Broadcast<M> extends OutboxEntry {
                 receivers = found.stream().map(AnyPid::of).toList();
                 resolve(null, true);
               } else if (isUnresolved() && failure != null) {
-                cancel();
-                fail(failure);
+                whyUnsent = failure;
+                drop(Reason.NO_CONNECTION);
               }
             });
   }
@@ -88,7 +89,7 @@ final class Broadcast<M> extends OutboxEntry {
 
   @Override
   protected void onDropped(Reason reason) {
-    fail(unsent.get());
+    fail(whyUnsent != null ? whyUnsent : unsent.get());
   }
 
   private void fail(Throwable failure) {

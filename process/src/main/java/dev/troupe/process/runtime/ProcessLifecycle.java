@@ -62,6 +62,9 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
   private @Nullable Tie ties;
   private boolean trapping;
 
+  /** Its dropped messages that no {@code onUndelivered} has taken. The lock guards changes. */
+  private volatile short unheardDrops;
+
   /** Whether its death began on another node. It is set before {@code fate}, which publishes it. */
   private boolean victimOfAnotherNode;
 
@@ -352,7 +355,10 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
    */
   private synchronized @Nullable MailboxEntry breakLink(
       AnyPid<?> other, Reason reason, boolean counts) {
-    boolean beganElsewhere = !other.node().equals(node()) || AnyPid.isVictimOfAnotherNode(other);
+    boolean beganElsewhere =
+        !other.node().equals(node())
+            || AnyPid.isVictimOfAnotherNode(other)
+            || reason.equals(Reason.SENDS_DROPPED);
     if (!removeLink(other)) {
       return null;
     }
@@ -442,17 +448,28 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
       ties().forEach(Tie::cut);
       outbox.finish(() -> dieAndBury(reason, toldAfter(outbox, reason), unconfirmed));
     } else {
-      dieAndBury(reason, reason, unconfirmed);
+      dieAndBury(reason, toldAfter(null, reason), unconfirmed);
     }
   }
 
-  /** {@code NORMAL} tells a watcher that all the process's messages have left. */
-  private Reason toldAfter(SenderOutbox emptied, Reason reason) {
-    if (reason != Reason.NORMAL || !emptied.hasDroppedLastMessages()) {
-      return reason;
+  /** A message by name will not leave. Until the behaviour has taken it back, that counts. */
+  final synchronized void onSendDropped() {
+    if (unheardDrops < Short.MAX_VALUE) {
+      unheardDrops++;
     }
-    blameAnotherNode();
-    return Reason.SENDS_DROPPED;
+  }
+
+  /** A count that has reached its top is no longer exact, and so stays. */
+  final synchronized void onDropHeard() {
+    if (unheardDrops < Short.MAX_VALUE) {
+      unheardDrops--;
+    }
+  }
+
+  /** {@code NORMAL} tells a watcher that each message has left, or was taken back. */
+  private Reason toldAfter(@Nullable SenderOutbox emptied, Reason reason) {
+    boolean hasDropped = unheardDrops > 0 || (emptied != null && emptied.hasDroppedLastMessages());
+    return reason == Reason.NORMAL && hasDropped ? Reason.SENDS_DROPPED : reason;
   }
 
   private void dieAndBury(Reason reason, Reason told, @Nullable UnconfirmedEnd unconfirmed) {
@@ -480,7 +497,7 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
       onStopping();
       outbox.finish(() -> bury(reason, toldAfter(outbox, reason), null));
     } else {
-      bury(reason, reason, null);
+      bury(reason, toldAfter(null, reason), null);
     }
   }
 

@@ -37,6 +37,11 @@ public interface OutboxOwner {
   /** Its messages for these names were dropped: links and monitors to their holders must fire. */
   default void signalDropped(List<String> names) {}
 
+  /** Whether its burial would fire a signal or free something, such as a name. */
+  default boolean isEndAwaited() {
+    return false;
+  }
+
   /** See {@link Watch#onEnding}. */
   default void warnOfTheEnd() {}
 }

@@ -228,7 +228,7 @@ public final class SenderOutbox implements Attachment {
   }
 
   void drop(OutboxEntry entry, Reason reason) {
-    if (whenEmpty != null && entry.isMessage() && reason == Reason.NO_CONNECTION) {
+    if (whenEmpty != null && entry.isMessage() && reason != Reason.KILLED) {
       hasDroppedLastMessages = true;
     }
     remove(entry);
@@ -365,8 +365,16 @@ public final class SenderOutbox implements Attachment {
         });
   }
 
+  /** An end that nobody waits for owes no signal, so its entries have their full time. */
   private void giveUp() {
-    update(() -> all().forEach(entry -> entry.drop(Reason.NO_CONNECTION)));
+    update(
+        () -> {
+          if (whenEmpty != null && owner.isEndAwaited()) {
+            all().forEach(entry -> entry.drop(Reason.NO_CONNECTION));
+          } else if (whenEmpty != null) {
+            after(ProcessTiming.BEFORE_THE_WARNING, this::giveUp);
+          }
+        });
   }
 
   private void hurryFor(AnyPid<?> reply) {

@@ -42,6 +42,7 @@ public final class RestartBudget {
   public static boolean isLoss(@Nullable Pid<?> child, Reason reason) {
     return reason == Reason.NO_CONNECTION
         || reason == Reason.NAME_LOST
+        || reason.equals(Reason.SENDS_DROPPED)
         || (child != null && AnyPid.isVictimOfAnotherNode(child));
   }
 

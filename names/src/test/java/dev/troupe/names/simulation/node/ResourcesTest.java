@@ -242,13 +242,14 @@ class ResourcesTest {
   }
 
   @Test
-  void aStartThatWasStoredBeforeAKindBeganToStartOnDemandIsHonouredOnceAndRemoved() {
+  void aStartThatWasStoredBeforeAKindBeganToStartOnDemandIsRemovedWithoutARun() {
     begin();
     start(1);
     options = options.withStartOnDemand().withIdleTimeout(ofSeconds(2));
 
     restartAll();
-    assertThat(last().runs).isOne();
+    assertThat(probes).hasSize(2);
+    assertThat(last().runs).isZero();
     restartAll();
 
     assertThat(probes).hasSize(2);

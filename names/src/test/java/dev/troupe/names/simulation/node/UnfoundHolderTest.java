@@ -339,7 +339,9 @@ class UnfoundHolderTest {
   @ParameterizedTest
   @EnumSource
   void norHasItIfTheLastWordsAreDropped(Tie tie) {
-    holderPid.send(new Unwatch(tie, endDuringAStall(tie, ofMillis(4400))));
+    Pid<Object> sender = endDuringAStall(tie, ofMillis(4400));
+    bystanderPid.send(new Watch(tie, sender)); // Or the words would have their full time.
+    holderPid.send(new Unwatch(tie, sender));
 
     cluster.simulation().runFor(ofSeconds(10));
 
@@ -422,6 +424,27 @@ class UnfoundHolderTest {
 
     assertThat(holder.heard).isEqualTo(haveLeft ? List.of("last words") : List.of());
     assertThat(bystander.heard).containsExactly(haveLeft ? Reason.NORMAL : Reason.SENDS_DROPPED);
+  }
+
+  /** N831. No signal is due for it. */
+  @Test
+  void theLastWordsOfASenderThatNobodyWatchesOutlastASlowLookUp() {
+    sayLastWords(_ -> stallTheSendersNamesAtItsEnd(ofMillis(4400)));
+    cluster.simulation().runFor(ofSeconds(15));
+
+    assertThat(holder.heard).containsExactly("last words");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aWatchThatComesMeanwhileIsAnsweredInTime(Tie tie) {
+    Pid<Object> sender = sayLastWords(_ -> stallTheSendersNamesAtItsEnd(ofSeconds(20)));
+    cluster.simulation().runFor(ofMillis(3600));
+
+    bystanderPid.send(new Watch(tie, sender));
+    cluster.simulation().runFor(ofSeconds(1));
+
+    assertThat(bystander.heard).containsExactly(Reason.SENDS_DROPPED);
   }
 
   @Test
