@@ -12,7 +12,8 @@ public sealed interface RecordRead<S> {
    *
    * @param value the store's initial one if the id has no record
    * @param era changes when the record may have gone back: at a restore, or a recorded loss of
-   *     disks. It is the same for all ids of a shard
+   *     disks. It is the same for all ids of a shard. A loss raises it, by less than 2<sup>33</sup>
+   *     in all, and a restore draws it anew
    * @param <S> the type of the record
    */
   record Settled<S>(S value, long era) implements RecordRead<S> {}

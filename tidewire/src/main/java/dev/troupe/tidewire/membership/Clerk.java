@@ -256,17 +256,17 @@ final class Clerk implements Behavior<ClerkMessage> {
 
   private void onPromise(Account account, RecordPromise<Stays> promise) {
     Stays stored = promise.value();
-    boolean isNew = stored.version() == 0 && !office.hasLostDisks(account.user());
-    if (isNew || stored.era() == promise.era()) {
+    boolean mayLackChanges = office.awaitsSpares(account.user());
+    if (stored.version() == 0 ? !mayLackChanges : stored.era() == promise.era()) {
       enterInNote(account, promise, stored.inEra(promise.era()), false);
       return;
     }
     self.onComplete(
-        office.sparesOf(account.user()).readAgreed(),
-        spares -> {
-          Stays stays = Spares.replay(stored, spares.value()).inEra(promise.era());
-          enterInNote(account, promise, stays, true);
-        },
+        office
+            .sparesOf(account.user())
+            .readAgreed()
+            .thenApply(read -> mayLackChanges ? Spares.all(read) : read.value()),
+        spares -> enterInNote(account, promise, Spares.replay(stored, spares, promise.era()), true),
         failure -> onNoPromise(account, failure));
   }
 

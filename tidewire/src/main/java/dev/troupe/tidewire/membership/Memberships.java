@@ -54,6 +54,7 @@ public final class Memberships {
   private final Supplier<CompletableFuture<Void>> whenUsable;
   private final KeepAlive<ClerkMessage> clerks;
   private final ClerkMoves moves;
+  private final SpareReplay replay;
 
   /**
    * Holds no lease until {@link #start}.
@@ -72,6 +73,7 @@ public final class Memberships {
     records = node.recordStore(RECORDS, Stays.class, Stays.NONE);
     leases = new Leases(node, STAYS_OF, listener);
     moves = new ClerkMoves(node, records, this::clerk);
+    replay = new SpareReplay(node, this::readNow);
     var office = new NodesOffice();
     clerks =
         node.keepWithNotes(
@@ -86,6 +88,7 @@ public final class Memberships {
   public void start() {
     leases.start();
     node.spawn(new Spares(node, this));
+    node.spawn(replay);
   }
 
   /**
@@ -114,13 +117,16 @@ public final class Memberships {
   }
 
   private CompletableFuture<Stays> readNow(String user) {
+    long replayed = replay.doneThrough();
     CompletableFuture<RecordRead<Stays>> read = records.read(user);
     var result = new CompletableFuture<Stays>();
     var _ =
         read.thenCompose(
                 found ->
                     found instanceof RecordRead.Settled<Stays>(var stays, long era)
-                            && (stays.era() == era || stays.version() == 0)
+                            && (stays.version() == 0
+                                ? lostIn(user) <= replayed
+                                : stays.era() == era)
                         ? CompletableFuture.completedFuture(stays.inEra(era))
                         : clerk(user)
                             .<Stays>ask(reply -> new ClerkMessage.Settle(user, reply), TO_SETTLE))
@@ -200,6 +206,14 @@ public final class Memberships {
     return clerk(user).ask(reply -> new ClerkMessage.DropSpares(user, reply), TO_REPAIR);
   }
 
+  /** The number of the view that has last recorded a loss of the record's shard, or 0. */
+  private long lostIn(String user) {
+    return node.cluster()
+        .view()
+        .map(view -> view.logs().lostIn(view.shardOf(STAYS_OF + user)))
+        .orElse(Long.MAX_VALUE);
+  }
+
   private boolean isUsable() {
     return whenUsable.get().state() == Future.State.SUCCESS;
   }
@@ -234,11 +248,8 @@ public final class Memberships {
     }
 
     @Override
-    public boolean hasLostDisks(String user) {
-      return node.cluster()
-          .view()
-          .map(view -> view.logs().lostIn(view.shardOf(STAYS_OF + user)) != 0)
-          .orElse(true);
+    public boolean awaitsSpares(String user) {
+      return lostIn(user) > replay.doneThrough();
     }
 
     @Override

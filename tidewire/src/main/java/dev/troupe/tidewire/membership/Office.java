@@ -19,8 +19,8 @@ interface Office {
   /** See {@link Spares}. */
   SharedSet<Revision> sparesOf(String user);
 
-  /** Whether the record's shard has ever lost more disks than it can bear. */
-  boolean hasLostDisks(String user);
+  /** Whether the record's shard has lost disks, and the {@link SpareReplay} is not done yet. */
+  boolean awaitsSpares(String user);
 
   /** Whether enough nodes are in reach for shared state to take a write. */
   boolean reachesThreeDisks();

@@ -1,12 +1,15 @@
 package dev.troupe.tidewire.membership;
 
+import dev.troupe.cluster.view.View;
 import dev.troupe.node.Node;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
+import dev.troupe.state.Agreed;
 import dev.troupe.state.Kind;
 import dev.troupe.state.SharedMap;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
+import dev.troupe.state.StateUnavailableException;
 import dev.troupe.tidewire.stays.Revision;
 import dev.troupe.tidewire.stays.Stays;
 import java.time.Duration;
@@ -48,16 +51,45 @@ final class Spares implements Behavior<Boolean> {
     return state.map(PREFIX + clerk, String.class, Kind.set(Revision.class));
   }
 
-  /** The record with the changes that it has lost. */
-  static Stays replay(Stays stored, Set<Revision> spares) {
-    return stored.after(
-        spares.stream()
-            .filter(it -> it.era() == stored.era() || stored.version() == 0)
-            .filter(it -> it.version() > stored.version())
-            .sorted(Comparator.comparingLong(Revision::version))
-            .map(Revision::effect)
-            .filter(Objects::nonNull)
-            .toList());
+  /** See {@link SpareReplay}. */
+  static SharedSet<String> replayedLosses(State state) {
+    return state.set(PREFIX + "replayed", String.class);
+  }
+
+  /** Throws unless the read lacks no spare. */
+  static <V> V all(Agreed<V> read) {
+    if (!read.byAllHomes()) {
+      throw new StateUnavailableException("A node that may have a lost change is out of reach");
+    }
+    return read.value();
+  }
+
+  /**
+   * The record with the changes that it has lost. It may have gone back by several eras, since a
+   * record stays in its own until it is next written.
+   */
+  static Stays replay(Stays stored, Set<Revision> spares, long era) {
+    return stored
+        .after(
+            spares.stream()
+                .filter(
+                    it ->
+                        it.era() == stored.era() || stored.version() == 0
+                            ? it.version() > stored.version()
+                            : ageOf(it.era(), era) < ageOf(stored.era(), era))
+                .sorted(
+                    Comparator.<Revision>comparingLong(it -> -ageOf(it.era(), era))
+                        .thenComparingLong(Revision::version))
+                .map(Revision::effect)
+                .filter(Objects::nonNull)
+                .toList())
+        .inEra(era);
+  }
+
+  /** All eras from before a restore are equally old, since a backup's records lack no change. */
+  private static long ageOf(long era, long present) {
+    long age = present - era;
+    return age >>> View.NUMBER_BITS == 0 ? age : Long.MAX_VALUE;
   }
 
   @Override

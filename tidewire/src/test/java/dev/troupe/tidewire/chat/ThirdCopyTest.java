@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,36 @@ class ThirdCopyTest {
     chat.backend().removeMember(user, "hall", PATIENCE).join();
     chat.backend().addMember(user, "attic", PATIENCE).join();
 
+    assertThat(roomsAfterALoss(folder, user)).containsOnly("attic");
+  }
+
+  @Test
+  void soDoesAUsersFirstJoin(@TempDir Path folder) throws IOException {
+    nodes.init(folder, 4);
+    Chat chat = startAll();
+    String user = aUserOn(List.of("n0", "n1", "n3"));
+    chat.backend().addMember("bob", "hall", PATIENCE).join();
+
+    nodes.removeLast().close();
+    chat.backend().addMember(user, "attic", PATIENCE).join();
+
+    assertThat(roomsAfterALoss(folder, user)).containsOnly("attic");
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptions()
+        .alias("later reads need no spares")
+        .until(
+            () ->
+                !nodes
+                    .getFirst()
+                    .state()
+                    .set("spare-stays/replayed", String.class)
+                    .read()
+                    .join()
+                    .isEmpty());
+  }
+
+  private Set<String> roomsAfterALoss(Path folder, String user) throws IOException {
     nodes.parallelStream().forEach(Node::close);
     nodes.clear();
     for (String name : List.of("n0", "n1")) {
@@ -40,17 +71,16 @@ class ThirdCopyTest {
     }
     Chat restarted = startAll();
 
-    var rooms =
-        await()
-            .atMost(PATIENCE.multipliedBy(2))
-            .ignoreExceptions()
-            .until(
-                () -> {
-                  nodes.getFirst().acceptLoss();
-                  return restarted.roomsOf(user).join();
-                },
-                _ -> true);
-    assertThat(rooms).containsOnlyKeys("attic");
+    return await()
+        .atMost(PATIENCE.multipliedBy(2))
+        .ignoreExceptions()
+        .until(
+            () -> {
+              nodes.getFirst().acceptLoss();
+              return restarted.roomsOf(user).join();
+            },
+            _ -> true)
+        .keySet();
   }
 
   private String aUserOn(List<String> seats) {

@@ -296,6 +296,51 @@ class ClerkTest {
   }
 
   @Test
+  void soDoThoseOfARecordThatWasLastWrittenBeforeAnEarlierLoss() {
+    await(join("ada", "hall"));
+    world.run(A_WHILE);
+    ada.replicas.loseAllDisksButTheFirst();
+    ada.replicas.setFirstAway(true);
+    assertThat(await(remove("ada", "hall", read().asBase()))).isInstanceOf(Done.class);
+    assertThat(await(join("ada", "attic"))).isInstanceOf(Done.class);
+    ada.replicas.loseAllDisksButTheFirst();
+    assertThat(await(remove("ada", "attic", read().asBase()))).isInstanceOf(Done.class);
+    assertThat(await(join("ada", "cellar"))).isInstanceOf(Done.class);
+
+    ada.replicas.setFirstAway(false);
+    ada.replicas.loseAllDisksButTheFirst();
+
+    assertThat(ada.replicas.chosen().open()).containsOnlyKeys("hall");
+    assertThat(read().open()).containsOnlyKeys("cellar");
+  }
+
+  @Test
+  void aRecordIsNotRebuiltWhileTheNodeWithItsSpareIsAway() {
+    Done joined = (Done) await(join("ada", "hall"));
+    ada.replicas.setFirstAway(true);
+    await(remove("ada", "hall", joined.touched()));
+    ada.replicas.setFirstAway(false);
+    ada.replicas.loseAllDisksButTheFirst();
+
+    world.reachesSpares = false;
+    assertThat(await(join("ada", "attic"))).isEqualTo(Denied.UNAVAILABLE);
+
+    world.reachesSpares = true;
+    assertThat(read().open()).isEmpty();
+  }
+
+  @Test
+  void onceAllSparesAreReplayedANodeThatIsAwayHoldsUpNobody() {
+    await(join("ada", "hall"));
+    world.run(A_WHILE);
+    ada.replicas.loseAllDisksButTheFirst();
+    world.areSparesReplayed = true;
+    world.reachesSpares = false;
+
+    assertThat(read().open()).containsOnlyKeys("hall");
+  }
+
+  @Test
   void soDoesTheFirstOfAUserThatTheLastSeatHasNeverHeardOf() {
     ada.replicas.setFirstAway(true);
     await(join("ada", "hall"));

@@ -84,6 +84,8 @@ final class World {
   boolean takesLists = true;
 
   boolean takesSpreads = true;
+  boolean reachesSpares = true;
+  boolean areSparesReplayed;
   Duration forEachWrite = Duration.ZERO;
   Duration betweenWrites = Duration.ZERO;
   int members = 3;
@@ -240,13 +242,15 @@ final class World {
                                   .forEach(it -> spares.add((Revision) it)));
                   case "clear" -> write(spares::clear);
                   default ->
-                      CompletableFuture.completedFuture(new Agreed<>(Set.copyOf(spares), true));
+                      CompletableFuture.completedFuture(
+                          new Agreed<>(
+                              reachesSpares ? Set.copyOf(spares) : Set.of(), reachesSpares));
                 });
       }
 
       @Override
-      public boolean hasLostDisks(String user) {
-        return user(user).replicas.haveLostDisks();
+      public boolean awaitsSpares(String user) {
+        return !areSparesReplayed && user(user).replicas.haveLostDisks();
       }
 
       @Override
