@@ -105,6 +105,16 @@ public interface Node extends Processes, Names, Persistence, PubSub, AutoCloseab
   void reportWaitingFor(Supplier<Optional<String>> obstacle);
 
   /**
+   * For an application that confirms a write from one store of the cluster, and moves it to another
+   * later. The copies of a backup are taken at different times, and could miss it in both. So
+   * {@code bin/troupe status} says that data is on its way home until it has been moved.
+   *
+   * @param settled completes once all that any node has confirmed before this call has been moved.
+   *     It is called on the node that is asked, one call at a time, and must not block
+   */
+  void beforeBackup(Supplier<? extends CompletableFuture<?>> settled);
+
+  /**
    * Founds a new cluster once so many nodes are in touch, every seed among them, and none of them
    * knows of one. If any does, this node joins that instead. Call it on one node, on an operator's
    * order, and not at every start: once all seeds had lost their disks, that would found a second

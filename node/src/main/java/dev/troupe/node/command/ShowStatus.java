@@ -24,21 +24,32 @@ final class ShowStatus extends AdminCommand {
   @Option(
       names = "--wait",
       paramLabel = "SECONDS",
-      description = "First wait so long at most for the problems to end.")
+      description =
+          "First wait so long at most for problems to end and for confirmed writes to settle.")
   private long seconds;
 
   @Override
   public Integer call() {
-    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
-    while (System.nanoTime() - deadline < 0
-        && !target.ask("status", Map.of()).path("problems").isEmpty()) {
+    long began = System.nanoTime();
+    while (millisSince(began) < TimeUnit.SECONDS.toMillis(seconds) && !isWell(millisSince(began))) {
       LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
     }
-    Status status = show("status", Map.of(), Status.class, this::print);
+    long waited = millisSince(began);
+    Status status = show("status", Map.of(), Status.class, it -> print(it, waited));
     return status.problems().isEmpty() ? 0 : HAS_PROBLEMS;
   }
 
-  private void print(Status status) {
+  private static long millisSince(long nanos) {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
+  }
+
+  /** Under load some write is always on its way. Only those from before this command count. */
+  private boolean isWell(long waited) {
+    var status = target.ask("status", Map.of());
+    return status.path("problems").isEmpty() && status.path("unsettledMillis").asLong(0) <= waited;
+  }
+
+  private void print(Status status, long waited) {
     say(
         "Seen from %s: view %d, leader %s, %d shards",
         status.node(),
@@ -76,6 +87,9 @@ final class ShowStatus extends AdminCommand {
       say(
           "Data is on its way home from %s, so begin no backup yet",
           String.join(", ", handingOver));
+    }
+    if (status.unsettledMillis() > waited) {
+      say("Data is on its way home within the application, so begin no backup yet. Try --wait");
     }
     status.warnings().forEach(warning -> say("Warning: %s", warning));
     if (status.advice() != null) {

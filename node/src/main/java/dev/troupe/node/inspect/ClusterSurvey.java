@@ -36,6 +36,7 @@ public final class ClusterSurvey {
   private final Collection<Member> nodes;
   private final Map<String, Vitals> answers;
   private final LossSurvey losses;
+  private final BackupCheck backupCheck;
 
   /** The answers are by the name of the node. */
   public ClusterSurvey(
@@ -44,6 +45,7 @@ public final class ClusterSurvey {
     view = subject.cluster().view().orElse(NO_VIEW);
     membership = subject.membership().status();
     patients = subject.health().patients();
+    backupCheck = subject.backupCheck();
     this.nodes = nodes;
     this.answers = new TreeMap<>(answers);
     losses = new LossSurvey(view, membership, nodes, this.answers);
@@ -88,6 +90,7 @@ public final class ClusterSurvey {
             countShards(shard -> homes(shard).noneMatch(home -> home.answersFor(shard))),
             count(this::lacksMajority));
     String leader = membership.leader().map(NodeId::name).orElse(null);
+    List<String> problems = problems(rows, unreachable, shards);
     return new Status(
         self,
         view.number(),
@@ -97,9 +100,10 @@ public final class ClusterSurvey {
         unreachable,
         membership.removed().stream().map(NodeId::toString).toList(),
         shards,
-        problems(rows, unreachable, shards),
+        problems,
         warnings(),
-        losses.advice());
+        losses.advice(),
+        problems.isEmpty() ? backupCheck.unsettledMillis() : 0);
   }
 
   /** Refuses outright if any node that answers has a stream to one of them. */

@@ -37,6 +37,7 @@ public record InspectedNode(
     Supplier<List<QueueWatch>> queues,
     Supplier<Phase> phase,
     Obstacles obstacles,
+    BackupCheck backupCheck,
     Restoration restoration,
     Path dataFolder,
     ApplicationMeters meters,

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param problems in words; none if any one node may be restarted now
  * @param warnings what needs attention, but must not hold up the restarts that mend it
  * @param advice how to go on, if the cluster waits for nodes or disks
+ * @param unsettledMillis see {@link BackupCheck#unsettledMillis}. It is not looked into while there
+ *     are problems
  */
 public record Status(
     String node,
@@ -26,7 +28,8 @@ public record Status(
     Shards shards,
     List<String> problems,
     List<String> warnings,
-    @Nullable String advice) {
+    @Nullable String advice,
+    long unsettledMillis) {
   /**
    * A member, or a node in reach that is none yet.
    *

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 
 /**
  * Takes the marks that a node's {@link MarkWriter} is too far behind for. Those of each share of
@@ -33,12 +34,14 @@ import java.util.concurrent.TimeoutException;
  *
  * <p>Invariant: a message is not safe, and so is kept and exported again, until all its marks are
  * in their records. So a confirmed mark is in its record, or with the writer of its topic's owner.
+ * A backup may have the record from before that move and the topic from after, so it waits.
  */
 final class MarkLog implements Exporter<MarkLog.Logged> {
   private static final int SHARES = 64;
   private static final int MARKS_A_MESSAGE = 2048;
   private static final Duration BETWEEN_MESSAGES = Duration.ofMillis(500);
   private static final Duration TO_ASK = Duration.ofSeconds(8);
+  private static final Duration TO_WRITE_ALL = Duration.ofMinutes(15);
 
   /** Until their messages have expired, every read of a share's marks asks its keeper. */
   private static final Duration KEPT = Duration.ofSeconds(10);
@@ -54,7 +57,8 @@ final class MarkLog implements Exporter<MarkLog.Logged> {
 
   record Append(Logged marks, Ticket ticket) implements Request {}
 
-  record Unwritten(String user, Pid<Marks> reply) implements Request {}
+  /** If it {@code awaitsAll}, it is answered once all users' marks so far are in their records. */
+  record Unwritten(String user, Pid<Marks> reply, boolean awaitsAll) implements Request {}
 
   private record Flush() {}
 
@@ -74,8 +78,8 @@ final class MarkLog implements Exporter<MarkLog.Logged> {
 
   private boolean isFlushDue;
 
-  /** Only the export uses it. */
-  private CompletableFuture<?> allWritten = completedFuture(null);
+  /** The export sets it before it tells of its progress. */
+  private volatile CompletableFuture<?> allWritten = completedFuture(null);
 
   MarkLog(Node node, MarkWriter writer) {
     this.writer = writer;
@@ -88,6 +92,7 @@ final class MarkLog implements Exporter<MarkLog.Logged> {
             Durability.DEFAULT.withAge(KEPT).withNumbering(Numbering.FROM_TIME_OF_DAY));
     flusher = node.spawn((self, _) -> flush(self));
     topics.export(this);
+    node.beforeBackup(this::whenAllAreWritten);
   }
 
   /** It completes once the mark is on disk, or fails within 4 s. */
@@ -121,14 +126,7 @@ final class MarkLog implements Exporter<MarkLog.Logged> {
 
   /** The user's confirmed marks that its record may lack. Read that only afterwards. */
   CompletableFuture<Marks> unwrittenOf(String user) {
-    var topic = topics.get(shareOf(user));
-    return topic
-        .scan(0, 1)
-        .thenCompose(
-            kept ->
-                kept.messages().isEmpty()
-                    ? completedFuture(Marks.NONE)
-                    : topic.entity().ask(reply -> new Unwritten(user, reply), TO_ASK));
+    return askIfAnyIsKept(shareOf(user), user, false);
   }
 
   @Override
@@ -159,6 +157,29 @@ final class MarkLog implements Exporter<MarkLog.Logged> {
   @Override
   public CompletableFuture<?> whenSafe(String share) {
     return allWritten;
+  }
+
+  private CompletableFuture<Void> whenAllAreWritten() {
+    return CompletableFuture.allOf(
+        IntStream.range(0, isReadable() ? SHARES : 0)
+            .mapToObj(share -> askIfAnyIsKept(Integer.toString(share), "", true))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** It asks the disks first, since a topic may have unwritten marks and no owner. */
+  private CompletableFuture<Marks> askIfAnyIsKept(String share, String user, boolean awaitsAll) {
+    var topic = topics.get(share);
+    return topic
+        .scan(0, 1)
+        .thenCompose(
+            kept ->
+                kept.messages().isEmpty()
+                    ? completedFuture(Marks.NONE)
+                    : topic
+                        .entity()
+                        .ask(
+                            reply -> new Unwritten(user, reply, awaitsAll),
+                            awaitsAll ? TO_WRITE_ALL : TO_ASK));
   }
 
   private static String shareOf(String user) {
@@ -219,12 +240,18 @@ final class MarkLog implements Exporter<MarkLog.Logged> {
             last = accepted.position().offset();
           }
         }
-        case Unwritten(var user, var reply) -> {
+        case Unwritten(var user, var reply, boolean awaitsAll) -> {
           // The export passes over what is safe, so only a new message shows that it has caught up.
           last = last != 0 ? last : topic.publish(new Logged(List.of())).offset();
           self.onComplete(
               whenTaken(topic.id(), last),
-              _ -> reply.send(Marks.NONE.with(writer.unwrittenOf(user))));
+              _ -> {
+                if (awaitsAll) { // It is no callback, since a move would wait for that.
+                  var _ = allWritten.thenRun(() -> reply.send(Marks.NONE));
+                } else {
+                  reply.send(Marks.NONE.with(writer.unwrittenOf(user)));
+                }
+              });
         }
       }
     }

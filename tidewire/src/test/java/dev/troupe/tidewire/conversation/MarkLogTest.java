@@ -11,14 +11,19 @@ import dev.troupe.node.Node;
 import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.topics.Position;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -36,6 +41,7 @@ class MarkLogTest {
 
   private final List<Node> nodes = new ArrayList<>();
   private final List<MarkLog> logs = new ArrayList<>();
+  private final List<Supplier<CompletableFuture<?>>> backupChecks = new ArrayList<>();
   private RecordStore<Marks> records;
   private volatile boolean areRecordsStuck = true;
 
@@ -76,6 +82,43 @@ class MarkLogTest {
     }
   }
 
+  @Test
+  void aBackupWaitsUntilTheyAreInTheirRecords() throws IOException {
+    start(new InJvmCluster().init(folder, 3));
+    retried(() -> logs.get(1).add("u0", "hall", new Position(1, 7)).thenApply(_ -> true));
+    assertThat(backupChecks).hasSize(3);
+
+    var check = new AtomicReference<CompletableFuture<?>>(backupChecks.getFirst().get());
+    Callable<Boolean> allowsABackup =
+        () -> {
+          if (check.get().isCompletedExceptionally()) {
+            check.set(backupChecks.getFirst().get());
+          }
+          return check.get().state() == Future.State.SUCCESS;
+        };
+    // That is longer than the topic keeps a message that is safe.
+    await().during(Duration.ofSeconds(13)).atMost(PATIENCE).until(() -> !allowsABackup.call());
+
+    areRecordsStuck = false;
+    await().atMost(PATIENCE).until(allowsABackup);
+    assertThat(retried(() -> records.read("u0")))
+        .isInstanceOfSatisfying(
+            RecordRead.Settled.class, it -> assertThat(it.value()).isEqualTo(OWED));
+  }
+
+  private Node notingBackupChecks(Node node) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("beforeBackup")) {
+            var check = (Supplier<?>) arguments[0];
+            backupChecks.add(() -> (CompletableFuture<?>) check.get());
+          }
+          return method.invoke(node, arguments);
+        };
+    return (Node)
+        Proxy.newProxyInstance(Node.class.getClassLoader(), new Class<?>[] {Node.class}, handler);
+  }
+
   private void start(InJvmCluster cluster) {
     for (int index = 0; index < 3; index++) {
       Node node = cluster.builder("n" + index).messages(MarkLog.Request.class).start();
@@ -84,7 +127,7 @@ class MarkLogTest {
           new MarkWriter(
               node, new Stuck(records), _ -> completedFuture(Set.of("hall")), (_, _, _) -> {});
       nodes.add(node);
-      logs.add(new MarkLog(node, writer));
+      logs.add(new MarkLog(notingBackupChecks(node), writer));
     }
     nodes.forEach(node -> node.awaitReady(PATIENCE));
   }
