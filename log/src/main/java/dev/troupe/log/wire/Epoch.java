@@ -13,12 +13,9 @@ import java.util.List;
  *     seat may still have an abandoned log of that name
  * @param began the offset before its first record
  * @param shift what readers see added to its offsets, which are stored without a break
- * @param earlier the last few epochs before it, the oldest first. Their records keep their ids
+ * @param earlier all epochs before it, the oldest first. Their records keep their ids and offsets
  */
 public record Epoch(long id, long era, int number, long began, long shift, List<Ended> earlier) {
-  /** Every commit carries them. */
-  private static final int MOST_EARLIER = 16;
-
   /** An epoch, and the last of its offsets that is still in the log. */
   public record Ended(long id, long last, long shift) {}
 
@@ -34,9 +31,6 @@ public record Epoch(long id, long era, int number, long began, long shift, List<
   public Epoch next(long nextId, long nextEra, long last, long start) {
     List<Ended> all = new ArrayList<>(earlier);
     all.add(new Ended(id, last, shift));
-    if (all.size() > MOST_EARLIER) {
-      all.removeFirst();
-    }
     return new Epoch(
         nextId, nextEra, number + 1, last, Math.max(shift, start - last), List.copyOf(all));
   }
