@@ -14,6 +14,7 @@ import dev.troupe.topics.time.TopicTiming;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,21 @@ class TopicLogTest {
 
     assertThat(log.readAfter(new Position(8, 1))).isEqualTo(log.readAfter(START));
     assertThat(log.readAfter(at(4))).isEqualTo(log.readAfter(START));
+  }
+
+  /** T2564. */
+  @Test
+  void aSliceIsEmptyOnlyAtTheHeadAlthoughAnotherLogEvicts() {
+    var other = new TopicLog(store, START, 43);
+    for (int round = 0; round < 200; round++) {
+      append(log, 1_000, 10);
+      var evicting = CompletableFuture.runAsync(() -> append(other, 1_100, 1_000));
+      while (!evicting.isDone()) {
+        TopicLog.Slice slice = requireNonNull(log.readAfter(START));
+        assertThat(slice.messages().isEmpty()).isEqualTo(slice.after() == log.head().offset());
+      }
+      evicting.join();
+    }
   }
 
   @Test
