@@ -6,7 +6,6 @@ import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.tidewire.chat.erasure.Eraser;
 import dev.troupe.tidewire.chat.erasure.ErasureSteps;
-import dev.troupe.tidewire.chat.room.Moderator;
 import dev.troupe.tidewire.chat.session.ChatParts;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -30,9 +29,9 @@ public final class Erasures {
   private final Backend backend;
   private final KeepAlive<Eraser.Message> erasers;
 
-  Erasures(ChatParts parts, Backend backend, Moderator moderator, KeepAliveOptions shared) {
+  Erasures(ChatParts parts, Backend backend, KeepAliveOptions shared) {
     this.backend = backend;
-    var steps = new ErasureSteps(parts, moderator);
+    var steps = new ErasureSteps(parts);
     erasers =
         parts
             .node()

@@ -84,6 +84,11 @@ public final class ReadMarks {
                     .thenApply(marks -> marks.with(logged.byRoom()).with(unwritten).byRoom()));
   }
 
+  /** The user's marks that this node has yet to write. */
+  public Map<String, Position> unwrittenHere(String user) {
+    return writer.unwrittenOf(user);
+  }
+
   private CompletableFuture<Marks> loggedOf(String user) {
     if (!(log instanceof MarkLog kept)) {
       return completedFuture(Marks.NONE);

@@ -125,7 +125,7 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   /** Pings or closes, if a deadline has passed. A client that is reading its way on may stay. */
   void checkDeadlines(long now, double dateNow) {
-    connection.closeIfExpired(dateNow);
+    connection.closeIfExpired(now, dateNow);
     connection.pingIfDue(now);
     boolean pingMayBeQueued = isPinged && now - outbox.madeRoomAt() <= 2 * pingAfterNanos;
     if (now - quietSince <= pingAfterNanos || pingMayBeQueued) {

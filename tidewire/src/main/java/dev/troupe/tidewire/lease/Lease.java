@@ -8,6 +8,11 @@ public final class Lease {
   /** As long as it takes to notice a silent node, for which a leave waits anyway. */
   static final long TERM = Duration.ofSeconds(3).toNanos();
 
+  /** A node that has had no lease for so long keeps none of the shard's connections. */
+  public static final Duration LOST_AFTER = Duration.ofSeconds(30);
+
+  static final long LOST = LOST_AFTER.toNanos();
+
   /** A revision outdates only the copies of its user's part of the shard. */
   private static final int PARTS = 64;
 
@@ -18,9 +23,13 @@ public final class Lease {
   private volatile long since;
   private volatile int version;
 
+  /** When it was last held again after it had been lost. It is written before {@link #until}. */
+  private volatile long regainedAt;
+
   Lease(long now) {
     until = now;
     since = now;
+    regainedAt = now;
   }
 
   /** Ask this first, and then what it covers. */
@@ -58,6 +67,15 @@ public final class Lease {
 
   long until() {
     return until;
+  }
+
+  /** Whether it has been out for {@link #LOST_AFTER} on end since that time. */
+  boolean hasBeenLostSince(long time, long now) {
+    return (now - until > LOST && now - time > LOST) || regainedAt - time > LOST;
+  }
+
+  void onRegained(long now) {
+    regainedAt = now;
   }
 
   void holdUntil(long end) {

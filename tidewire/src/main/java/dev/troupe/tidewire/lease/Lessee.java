@@ -300,6 +300,9 @@ final class Lessee {
       if (whole < group.majority()) {
         leases.beginAnew(lease, now);
       }
+      if (now - lease.until() > Lease.LOST) {
+        leases.onRegained(lease, now);
+      }
       Arrays.sort(left);
       lease.holdUntil(now + left[left.length - group.majority()]);
     }

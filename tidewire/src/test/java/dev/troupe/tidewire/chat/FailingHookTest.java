@@ -96,7 +96,8 @@ class FailingHookTest implements Hooks {
           chat.parts()
               .rooms()
               .get("room " + room)
-              .submit(null, ticket -> new Room.Publish(new Post("mallory", "poison", 0), ticket));
+              .submit(
+                  null, ticket -> Room.Publish.of(new Post("mallory", "poison", 0), null, ticket));
     }
 
     await().atMost(PATIENCE).until(() -> poisoned.get() >= SESSIONS || !node.isAlive(bystander));

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.troupe.names.Placement;
 import dev.troupe.tidewire.chat.Hooks;
+import dev.troupe.tidewire.lease.Lease;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,20 @@ class CutOffNodeTest {
       assertThat(eve.isOpen()).isFalse();
       assertThat(eve.closeCode()).isEqualTo(1013);
       servers.server(4).close(); // Or else it would learn of its removal, and fail.
+    }
+  }
+
+  /** W2494. Its timers stand still, while the others come to take it to have no clients. */
+  @Test
+  void soDoesOneThatWasPausedForAsLong(@TempDir Path folder) throws Exception {
+    try (var servers = new Servers(folder, 3)) {
+      Talker eve = servers.signIn(2, "eve", "hall");
+
+      servers.node(2).pause();
+      Thread.sleep(Lease.LOST_AFTER.plusSeconds(5));
+      servers.node(2).resume();
+
+      assertThat(eve.closeCode()).isEqualTo(1013);
     }
   }
 

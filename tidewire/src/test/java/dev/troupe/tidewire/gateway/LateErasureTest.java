@@ -17,7 +17,6 @@ import dev.troupe.tidewire.chat.Ruling;
 import dev.troupe.tidewire.chat.erasure.Eraser;
 import dev.troupe.tidewire.chat.erasure.ErasureSteps;
 import dev.troupe.tidewire.chat.erasure.Mandate;
-import dev.troupe.tidewire.chat.room.Moderator;
 import dev.troupe.topics.Position;
 import java.io.IOException;
 import java.net.Socket;
@@ -90,8 +89,7 @@ class LateErasureTest {
   @ParameterizedTest
   @ValueSource(strings = {"rooms/%s/posts", "rooms/%s/posts?author=%<s", "rooms/%s", "users/%s"})
   void soDoesADelayedStepOfAnEarlierRun(String shape) {
-    var steps =
-        new ErasureSteps(servers.chat().parts(), new Moderator(servers.node(), Hooks.none()));
+    var steps = new ErasureSteps(servers.chat().parts());
     for (int delayed = 0; ; delayed++) {
       String name = "step" + shape.length() + "-" + delayed;
       use(name, "earlier");

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class Talker implements WebSocket.Listener, AutoCloseable {
   private final CompletableFuture<Integer> closed = new CompletableFuture<>();
   private final StringBuilder partial = new StringBuilder();
   private final AtomicLong requests = new AtomicLong();
+  private volatile Consumer<JsonNode> listener = _ -> {};
   private volatile boolean reading = true;
   private volatile @Nullable WebSocket socket;
 
@@ -102,6 +104,20 @@ final class Talker implements WebSocket.Listener, AutoCloseable {
 
   void send(String text) {
     socket().sendText(text, true).orTimeout(PATIENCE.toSeconds(), SECONDS).join();
+  }
+
+  /** For a connection that may have been closed. */
+  void trySend(Map<String, ?> message) {
+    var _ = socket().sendText(JSON.writeValueAsString(message), true).handle((_, _) -> true).join();
+  }
+
+  void onEach(String type, Consumer<JsonNode> then) {
+    listener =
+        message -> {
+          if (type(message).equals(type)) {
+            then.accept(message);
+          }
+        };
   }
 
   JsonNode ask(String type, String room) {
@@ -205,6 +221,7 @@ final class Talker implements WebSocket.Listener, AutoCloseable {
     if (last) {
       heard.add(JSON.readTree(partial.toString()));
       partial.setLength(0);
+      listener.accept(heard.getLast());
     }
     if (reading) {
       from.request(1);

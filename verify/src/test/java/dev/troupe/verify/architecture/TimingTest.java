@@ -15,6 +15,7 @@ import dev.troupe.node.time.NodeTiming;
 import dev.troupe.process.time.ProcessTiming;
 import dev.troupe.state.State;
 import dev.troupe.state.time.StateTiming;
+import dev.troupe.tidewire.chat.ChatTiming;
 import dev.troupe.topics.time.TopicTiming;
 import java.time.Duration;
 import java.util.List;
@@ -282,6 +283,18 @@ class TimingTest {
     assertThat(ofNanos(TopicTiming.KEY_OUTLASTS_EVICTION)).isGreaterThanOrEqualTo(FATE_IS_DUE);
     assertThat(TopicTiming.KEY_GRACE).isGreaterThan(TopicTiming.LONGEST_TRY);
     assertThat(ofNanos(TopicTiming.RECENT)).isGreaterThan(SIGNAL_IS_DUE);
+  }
+
+  @Test
+  void anErasureOutwaitsAllThatIsOnItsWay() {
+    assertThat(ChatTiming.TO_COMMIT).isGreaterThanOrEqualTo(LogTiming.COMMIT);
+    assertThat(ChatTiming.TO_DRAIN)
+        .isGreaterThanOrEqualTo(ChatTiming.TO_COMMIT)
+        .isGreaterThan(ChatTiming.LONGEST_WAY)
+        .isGreaterThan(ChatTiming.STANDS_BY_FOR);
+    assertThat(ChatTiming.OLDEST_POST)
+        .isGreaterThan(ChatTiming.LONGEST_WAY.plus(ChatTiming.LONGEST_CHECK))
+        .isLessThan(ChatTiming.CLOSURE_KEPT);
   }
 
   @Test

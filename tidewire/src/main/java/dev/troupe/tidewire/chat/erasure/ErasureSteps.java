@@ -2,11 +2,11 @@ package dev.troupe.tidewire.chat.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.troupe.tidewire.chat.ChatTiming;
 import dev.troupe.tidewire.chat.Erasure;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.member.Enrolment;
 import dev.troupe.tidewire.chat.member.MemberLists;
-import dev.troupe.tidewire.chat.room.Moderator;
 import dev.troupe.tidewire.chat.room.Room;
 import dev.troupe.tidewire.chat.room.Turn;
 import dev.troupe.tidewire.chat.session.ChatParts;
@@ -19,6 +19,7 @@ import dev.troupe.topics.TopicLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +33,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What an {@link Eraser}'s run does, on threads of its own. Thread-safe.
@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a step first reads what it is to destroy, then confirms its {@link Mandate}, and
  * then names just that: posts by their numbers, a membership by its version, and all of a room by
  * its {@link Turn}. So however late it arrives, it takes nothing from after a later run has ended.
+ *
+ * <p>The erasure of a user or a room closes, drains, and only then deletes. Each of those passes is
+ * made a fixed number of times, so it ends whatever is begun meanwhile, which it may spare.
  */
 public final class ErasureSteps {
   /** Longer than a dead node stays a member, which leaves some lists of members incomplete. */
@@ -47,6 +50,7 @@ public final class ErasureSteps {
 
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(250);
   private static final Duration TO_REMOVE = Duration.ofSeconds(10);
+  private static final int MEMBERS_A_PAGE = 1000;
   private static final int PAGE_BYTES = 256 << 10;
 
   /** Of all this node's erasures together, so that they leave the disks to posts. */
@@ -61,7 +65,6 @@ public final class ErasureSteps {
   }
 
   private final ChatParts chat;
-  private final Moderator moderator;
   private final Semaphore places = new Semaphore(STEPS_AT_ONCE, true);
 
   /** The users who wait for the next search of all rooms, each with the rooms that it finds. */
@@ -70,9 +73,8 @@ public final class ErasureSteps {
   private CompletableFuture<Void> nextSearch = completedFuture(null);
 
   /** One serves all erasures of a node. */
-  public ErasureSteps(ChatParts chat, Moderator moderator) {
+  public ErasureSteps(ChatParts chat) {
     this.chat = chat;
-    this.moderator = moderator;
   }
 
   /** If it fails, part of it may be done. */
@@ -90,29 +92,34 @@ public final class ErasureSteps {
 
   private void eraseRoom(Mandate mandate, String room) throws Exception {
     inTurn(mandate, room, Room.Erase::new); // While its members still hear of it.
-    if (removeMembers(mandate, room)) {
-      dropUnchecked(mandate, room, null);
-      inTurn(mandate, room, Room.Erase::new);
-    }
+    var removed = new HashSet<String>();
+    removeMembers(mandate, room, removed);
+    Thread.sleep(ChatTiming.TO_DRAIN);
+    removeMembers(mandate, room, removed);
+    submit(mandate, room, ticket -> new Room.DropUnchecked(null, ticket));
+    inTurn(mandate, room, Room.Erase::new);
     inTurn(mandate, room, (turn, ticket) -> new Room.Keep(TopicLimits.NONE, turn, ticket));
   }
 
   private void eraseUser(Mandate mandate, String user) throws Exception {
-    Set<String> rooms = read(() -> chat.memberships().read(user)).open().keySet();
-    forEach(rooms, room -> removeMember(mandate, user, room));
-    destroy(mandate, () -> completedFuture(user), chat.disconnections()::disconnect);
+    close(mandate, user);
+    Set<String> rooms = new HashSet<>(removeFromAll(mandate, user));
+    close(mandate, user); // A session may have posted between its room's closing and its own.
+    Thread.sleep(ChatTiming.TO_DRAIN);
+    rooms.addAll(removeFromAll(mandate, user));
     destroy(mandate, () -> chat.readMarks().prepareToForget(user), Supplier::get);
-    forEach(rooms, room -> dropUnchecked(mandate, room, user));
     forEach(rooms, room -> deleteAll(mandate, room, user)); // Most of them, and soon.
     forEach(joinNextSearch(user).get(), room -> deleteAll(mandate, room, user));
   }
 
-  /** A post that is being checked would appear even though its author has been removed. */
-  private void dropUnchecked(Mandate mandate, String room, @Nullable String author)
-      throws Exception {
-    if (moderator.isOn()) {
-      submit(mandate, room, ticket -> new Room.DropUnchecked(author, ticket));
-    }
+  private void close(Mandate mandate, String user) throws Exception {
+    destroy(mandate, () -> chat.closers().prepare(user), Supplier::get);
+  }
+
+  private Set<String> removeFromAll(Mandate mandate, String user) throws Exception {
+    Set<String> rooms = read(() -> chat.memberships().read(user)).open().keySet();
+    forEach(rooms, room -> removeMember(mandate, user, room));
+    return rooms;
   }
 
   /** Gives the rooms that have posts of the user. A search is shared, so it only reads. */
@@ -196,15 +203,24 @@ public final class ErasureSteps {
     }
   }
 
-  /** Until a complete list is empty. Returns whether there were any. */
-  private boolean removeMembers(Mandate mandate, String room) throws Exception {
-    for (List<String> members = List.of(); ; ) {
-      List<String> before = members;
-      members = read(() -> chat.memberLists().list(room).thenCompose(it -> news(it, before)));
-      if (members.isEmpty()) {
-        return !before.isEmpty();
+  /** Each member is removed once, so one who joins again holds nothing up. */
+  private void removeMembers(Mandate mandate, String room, Set<String> removed) throws Exception {
+    String after = null;
+    for (boolean more = true; more; ) {
+      String from = after;
+      MemberLists.Members page =
+          read(
+              () ->
+                  chat.memberLists()
+                      .page(room, from, MEMBERS_A_PAGE)
+                      .thenCompose(it -> unlessStuck(it, removed)));
+      forEach(
+          page.first().stream().filter(removed::add).toList(),
+          it -> removeMember(mandate, it, room));
+      if (page.isComplete()) {
+        more = page.hasMore();
+        after = more ? page.first().getLast() : null;
       }
-      forEach(members, user -> removeMember(mandate, user, room));
     }
   }
 
@@ -223,10 +239,10 @@ public final class ErasureSteps {
   }
 
   /** An incomplete list may lack members, and may still have those that were just removed. */
-  private static CompletableFuture<List<String>> news(
-      MemberLists.Members page, List<String> removed) {
-    return page.isComplete() || !Set.copyOf(removed).containsAll(page.first())
-        ? completedFuture(page.first())
+  private static CompletableFuture<MemberLists.Members> unlessStuck(
+      MemberLists.Members page, Set<String> removed) {
+    return page.isComplete() || !removed.containsAll(page.first())
+        ? completedFuture(page)
         : CompletableFuture.failedFuture(new TimeoutException("The list may be incomplete"));
   }
 

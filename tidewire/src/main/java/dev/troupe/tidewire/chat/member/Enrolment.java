@@ -4,8 +4,10 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.ChangedException;
+import dev.troupe.tidewire.chat.ChatTiming;
 import dev.troupe.tidewire.chat.OvertakenException;
 import dev.troupe.tidewire.chat.TooManyRoomsException;
+import dev.troupe.tidewire.chat.room.Room;
 import dev.troupe.tidewire.stays.Effect;
 import dev.troupe.tidewire.stays.Intent;
 import dev.troupe.tidewire.stays.Stay;
@@ -13,9 +15,12 @@ import dev.troupe.tidewire.stays.Stays;
 import dev.troupe.tidewire.stays.Verdict;
 import dev.troupe.tidewire.stays.Version;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.Reviser;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +36,9 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
 
   /** Until then a request wins, so that a user who keeps joining cannot fend off its removal. */
   private static final long PROMPT = Duration.ofMillis(500).toNanos();
+
+  /** The rates of clocks differ. */
+  private static final Duration SLACK = Duration.ofMillis(50);
 
   /** Its timer. */
   record Try() {}
@@ -73,6 +81,16 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
   /** Whether a try has had no answer. */
   private boolean mayHaveEffect;
 
+  /** Whether the user is known to have had no stay in the room, so that no post is on its way. */
+  private boolean wasNeverThere;
+
+  /** Whether the room was out of reach when its head was last asked for. */
+  private boolean isRoomAway;
+
+  /** Once the removal is made. */
+  private @Nullable Version removed;
+
+  private final long begunAt;
   private long sentAt;
 
   Enrolment(
@@ -88,6 +106,7 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
     this.kind = kind;
     this.sender = sender;
     this.done = done;
+    begunAt = enrolments.node().nanoTime();
     if (sender instanceof Sender.Conditional conditional) {
       base = conditional.base();
       needsEnd = true;
@@ -108,7 +127,11 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
 
   @Override
   public void onMessage(Context<Try> self, Try again) {
-    prepare(self);
+    if (removed == null) {
+      prepare(self);
+    } else {
+      tellRoom(self, removed);
+    }
   }
 
   @Override
@@ -121,7 +144,11 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
     if (!(sender instanceof Sender.Unseen(long arrivedAt))
         || enrolments.node().nanoTime() - arrivedAt <= PROMPT) {
       base = stays.asBase();
-      needsEnd = stays.open().containsKey(room);
+      needsEnd =
+          stays.open().containsKey(room)
+              || stays.forgotten() > 0
+              || stays.ended().stream().anyMatch(it -> it.room().equals(room));
+      wasNeverThere = !needsEnd;
     }
     prepare(self);
   }
@@ -146,6 +173,7 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
   }
 
   private void remove(Context<Try> self, @Nullable Position end) {
+    isRoomAway = needsEnd && end == null;
     awaitTurn(self, new Effect.Out(room, end, true));
   }
 
@@ -156,6 +184,9 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
         hasTurn -> {
           if (done.isDone()) {
             over.complete(true);
+          } else if (kind != Kind.LEAVE && enrolments.closures().isClosedSince(user, begunAt)) {
+            over.complete(true);
+            refuse(new OvertakenException());
           } else if (hasTurn) {
             send(self, effect, over);
           } else {
@@ -166,10 +197,13 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
 
   private void send(Context<Try> self, Effect effect, CompletableFuture<Boolean> over) {
     sentAt = enrolments.node().nanoTime();
+    Supplier<CompletableFuture<Verdict>> change =
+        () ->
+            enrolments
+                .memberships()
+                .change(user, new Intent(effect, base, false), ChangeQueue.ANSWER_WITHIN);
     self.onComplete(
-        enrolments
-            .memberships()
-            .change(user, new Intent(effect, base, false), ChangeQueue.ANSWER_WITHIN)
+        (kind == Kind.LEAVE ? change.get() : enrolments.closures().write(user, begunAt, change))
             .whenComplete((_, _) -> over.complete(true)),
         verdict -> onVerdict(self, verdict),
         _ -> {
@@ -180,11 +214,42 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
 
   private void onVerdict(Context<Try> self, Verdict verdict) {
     switch (verdict) {
+      case Verdict.Done made when kind == Kind.LEAVE && mayHavePosts(made.touched()) ->
+          awaitRoom(self, made.touched());
       case Verdict.Done made -> done.complete(made.touched());
       case Verdict.Stale stale -> onStale(self, stale);
       case Verdict.Denied.TOO_MANY_ROOMS -> refuse(new TooManyRoomsException(user));
       case Verdict.Denied _ -> tryAgain(self);
     }
+  }
+
+  /** Any change after the base may have been a stay. */
+  private boolean mayHavePosts(Version made) {
+    return !wasNeverThere || made.number() != base.number() + 1;
+  }
+
+  /**
+   * No session sends another post of the user. Those on their way need the room's word, or else the
+   * time after which it would read the user's record for them. A room that is only slow may also be
+   * writing one.
+   */
+  private void awaitRoom(Context<Try> self, Version made) {
+    removed = made;
+    Duration wait = ChatTiming.STANDING_LASTS.plus(isRoomAway ? SLACK : ChatTiming.TO_COMMIT);
+    done.completeOnTimeout(made, wait.toMillis(), TimeUnit.MILLISECONDS);
+    tellRoom(self, made);
+  }
+
+  private void tellRoom(Context<Try> self, Version made) {
+    self.onComplete(
+        enrolments.rooms().get(room).submit(null, ticket -> new Room.DropUnchecked(user, ticket)),
+        receipt -> {
+          if (receipt.equals(Reviser.GONE)) {
+            done.complete(made);
+          } else {
+            tryAgain(self);
+          }
+        });
   }
 
   private void onStale(Context<Try> self, Verdict.Stale stale) {
@@ -212,6 +277,7 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
       default -> {
         base = stale.touched();
         needsEnd = true;
+        wasNeverThere = false;
         prepare(self);
       }
     }

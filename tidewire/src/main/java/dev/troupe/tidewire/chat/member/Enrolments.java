@@ -3,6 +3,7 @@ package dev.troupe.tidewire.chat.member;
 import dev.troupe.node.Node;
 import dev.troupe.tidewire.chat.Naming;
 import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.chat.closure.Closures;
 import dev.troupe.tidewire.chat.presence.Disconnections;
 import dev.troupe.tidewire.chat.room.Room;
 import dev.troupe.tidewire.membership.Memberships;
@@ -19,7 +20,8 @@ public record Enrolments(
     Memberships memberships,
     EntityTopics<Room.Command, Post> rooms,
     ChangeQueue queue,
-    Disconnections disconnections) {
+    Disconnections disconnections,
+    Closures closures) {
   private static final Duration TO_FIND_THE_END = Duration.ofSeconds(1);
 
   /** For a caller who shows by the result whether it still waits. */

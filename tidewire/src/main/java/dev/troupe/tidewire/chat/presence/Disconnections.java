@@ -8,10 +8,12 @@ import dev.troupe.process.Context;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.TypeName;
+import dev.troupe.tidewire.lease.Lease;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -28,7 +30,7 @@ public final class Disconnections {
    * A client that has been interrupted for so long is sent elsewhere. That is half of the time
    * after which a silent node is removed by default.
    */
-  public static final Duration LONGEST_INTERRUPTION = Duration.ofSeconds(30);
+  public static final Duration LONGEST_INTERRUPTION = Lease.LOST_AFTER;
 
   private static final Factory<String, WhoIsSilent> CLOSER =
       new Factory<>("chat/disconnect", String.class, WhoIsSilent.class);
@@ -36,12 +38,13 @@ public final class Disconnections {
 
   /**
    * By then a node that is cut off has sent its clients away, whether or not it is still a member.
+   * One that is paused or starved does so before it reads another request.
    */
   private static final long TO_EMPTY = LONGEST_INTERRUPTION.plusSeconds(10).toNanos();
 
-  /** What a node that has closed the connections is asked. */
+  /** What a node is asked when it closes the connections, as are all that are {@code asked}. */
   @TypeName("dev.troupe.tidewire.chat.Disconnections$WhoIsSilent")
-  public record WhoIsSilent(Pid<Silent> reply) {}
+  public record WhoIsSilent(List<String> asked, Pid<Silent> reply) {}
 
   /** The nodes that may still have clients, though they have fallen silent. */
   @TypeName("dev.troupe.tidewire.chat.Disconnections$Silent")
@@ -57,7 +60,7 @@ public final class Disconnections {
 
     @Override
     public void onStart(Context<WhoIsSilent> self) {
-      listeners.forEach(listener -> listener.accept(user));
+      closeHere(user);
       self.idleTimeout(PATIENCE);
     }
 
@@ -78,8 +81,15 @@ public final class Disconnections {
 
   private final Map<NodeId, Long> silentSince = new ConcurrentHashMap<>();
 
+  /** A node leaves this only once it is in {@link #silentSince}, or has ended. */
+  private final Set<NodeId> inReach = ConcurrentHashMap.newKeySet();
+
+  private final Set<String> everInReach = ConcurrentHashMap.newKeySet();
+  private final long startedAt;
+
   public Disconnections(Node node) {
     this.node = node;
+    startedAt = node.nanoTime();
   }
 
   public void serve() {
@@ -91,6 +101,12 @@ public final class Disconnections {
             silentSince.put(event.node().id(), node.nanoTime());
           } else {
             silentSince.remove(event.node().id());
+          }
+          if (event instanceof NodeEvent.Up) {
+            inReach.add(event.node().id());
+            everInReach.add(event.node().name());
+          } else {
+            inReach.remove(event.node().id());
           }
         };
     node.cluster().subscribe(node.spawn(watcher), event -> event);
@@ -107,6 +123,23 @@ public final class Disconnections {
 
   public void listen(Consumer<String> listener) {
     listeners.add(listener);
+  }
+
+  public void closeHere(String user) {
+    listeners.forEach(listener -> listener.accept(user));
+  }
+
+  /** The nodes that may have clients, but for those of these names that are in reach. */
+  public Set<String> withClientsBeside(List<String> names) {
+    var found = new HashSet<String>();
+    if (node.nanoTime() - startedAt <= TO_EMPTY) {
+      node.cluster().view().ifPresent(view -> found.addAll(view.members().keySet()));
+      found.removeAll(everInReach);
+    }
+    inReach.forEach(it -> found.add(it.name()));
+    names.forEach(found::remove);
+    found.addAll(silentNodes());
+    return found;
   }
 
   private List<String> silentNodes() {
@@ -142,10 +175,11 @@ public final class Disconnections {
             });
   }
 
-  private CompletableFuture<Silent> closeOn(String name, String user) {
+  public CompletableFuture<Silent> closeOn(String name, String user) {
     return node.cluster()
         .launch(name, CLOSER, user, PATIENCE)
-        .thenCompose(closer -> closer.ask(WhoIsSilent::new, PATIENCE))
+        .thenCompose(
+            closer -> closer.<Silent>ask(reply -> new WhoIsSilent(List.of(), reply), PATIENCE))
         .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
   }
 }

@@ -19,7 +19,6 @@ import dev.troupe.topics.Revision.Withdrawal;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,10 @@ import org.jspecify.annotations.Nullable;
 public record Corrections(
     EntityTopics<Room.Command, Post> rooms, boolean keepsPosts, Hooks hooks, Moderator moderator) {
   /** It gives the answer, after it has sent the request to its room if that is allowed. */
-  public interface Step extends Supplier<CompletableFuture<Answer>> {}
+  public interface Step {
+    /** The deployment has no {@code standing}. */
+    CompletableFuture<Answer> take(@Nullable Standing standing);
+  }
 
   /**
    * Finds out what is to be done, and does nothing yet. It never fails.
@@ -69,7 +71,7 @@ public record Corrections(
                 switch (request) {
                   case Request.Edit edit when isAllowed ->
                       check(user, edit, post.message().author());
-                  case Request.Delete delete when isAllowed -> completedFuture(() -> send(delete));
+                  case Request.Delete delete when isAllowed -> completedFuture(_ -> send(delete));
                   default -> refusal(request, Refusal.FORBIDDEN);
                 });
   }
@@ -93,10 +95,13 @@ public record Corrections(
     String whose = (user == null ? "" : user) + "\n" + edit.number();
     Key key = edit.key() == null ? null : new Key(whose, edit.key());
     Step send =
-        () ->
+        standing ->
             rooms
                 .get(edit.room())
-                .submit(key, edit.after(), ticket -> new Room.Edit(edit.number(), post, ticket))
+                .submit(
+                    key,
+                    edit.after(),
+                    ticket -> Room.Edit.of(edit.number(), post, standing, ticket))
                 .thenApply(receipt -> Room.answer(edit.tag(), receipt));
     if (!moderator.isOn()) {
       return completedFuture(send);
@@ -126,6 +131,6 @@ public record Corrections(
   }
 
   private static CompletableFuture<Step> answer(Answer answer) {
-    return completedFuture(() -> completedFuture(answer));
+    return completedFuture(_ -> completedFuture(answer));
   }
 }

@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.chat.room;
 
+import static dev.troupe.tidewire.chat.ChatTiming.LONGEST_CHECK;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.troupe.node.Node;
@@ -8,7 +9,6 @@ import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.Ruling;
 import dev.troupe.topics.Key;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * has passed once lets nothing else through.
  */
 public final class Moderator {
-  private static final Duration LONGEST_CHECK = Duration.ofSeconds(30);
-
   /** From the start of its check. By then a client has given up its retries. */
   private static final long RULING_KEPT = LONGEST_CHECK.plusMinutes(1).toNanos();
 

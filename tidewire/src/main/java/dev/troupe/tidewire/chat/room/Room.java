@@ -13,8 +13,12 @@ import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.Rejections;
+import dev.troupe.tidewire.chat.closure.Closures;
+import dev.troupe.tidewire.stays.Stays;
+import dev.troupe.tidewire.stays.Version;
 import dev.troupe.topics.Durability;
 import dev.troupe.topics.EntityTopics;
+import dev.troupe.topics.Key;
 import dev.troupe.topics.Numbering;
 import dev.troupe.topics.Publisher;
 import dev.troupe.topics.Receipt;
@@ -23,6 +27,7 @@ import dev.troupe.topics.Ticket;
 import dev.troupe.topics.TopicLimits;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +40,53 @@ public final class Room implements Behavior<Room.Command> {
   @TypeName("dev.troupe.tidewire.chat.Room$Command")
   public sealed interface Command {}
 
-  /** A post whose session has found its author to be a member. */
+  /** A request that brings a text, and so passes the {@link Doorway}. */
+  interface Text {
+    Post post();
+
+    /** Null if it comes from the deployment. */
+    @Nullable Standing standing();
+
+    Ticket ticket();
+
+    /** Whose request it is. */
+    default String user() {
+      return standing() instanceof Standing it ? it.user() : post().author();
+    }
+  }
+
+  /** A new post. Its {@link Standing} lies in its fields, which any release can skip. */
   @TypeName("dev.troupe.tidewire.chat.Room$Publish")
-  public record Publish(Post post, Ticket ticket) implements Command {}
+  public record Publish(Post post, @Nullable Version member, long foundAt, Ticket ticket)
+      implements Command, Text {
+    /** The deployment has no {@code standing}. */
+    public static Publish of(Post post, @Nullable Standing standing, Ticket ticket) {
+      return standing == null
+          ? new Publish(post, null, 0, ticket)
+          : new Publish(post, standing.version(), standing.foundAt(), ticket);
+    }
+
+    @Override
+    public @Nullable Standing standing() {
+      return member == null ? null : new Standing(post.author(), member, foundAt);
+    }
+  }
 
   @TypeName("dev.troupe.tidewire.chat.Room$Edit")
-  record Edit(long number, Post post, Ticket ticket) implements Command {}
+  record Edit(
+      long number, Post post, String editor, @Nullable Version member, long foundAt, Ticket ticket)
+      implements Command, Text {
+    static Edit of(long number, Post post, @Nullable Standing standing, Ticket ticket) {
+      return standing == null
+          ? new Edit(number, post, "", null, 0, ticket)
+          : new Edit(number, post, standing.user(), standing.version(), standing.foundAt(), ticket);
+    }
+
+    @Override
+    public @Nullable Standing standing() {
+      return member == null ? null : new Standing(editor, member, foundAt);
+    }
+  }
 
   @TypeName("dev.troupe.tidewire.chat.Room$Delete")
   public record Delete(List<Long> numbers, Ticket ticket) implements Command {}
@@ -48,12 +94,24 @@ public final class Room implements Behavior<Room.Command> {
   @TypeName("dev.troupe.tidewire.chat.Room$Erase")
   public record Erase(long turn, Ticket ticket) implements Command {}
 
-  /** Refuses the posts that are being checked: one author's, or with null all. */
+  /**
+   * Says that a user has been removed, or with null that no waiting post may appear. The answer is
+   * {@link Reviser#GONE}, and comes once all that has passed before is on disk.
+   */
   @TypeName("dev.troupe.tidewire.chat.Room$DropUnchecked")
   public record DropUnchecked(@Nullable String author, Ticket ticket) implements Command {}
 
   @TypeName("dev.troupe.tidewire.chat.Room$Keep")
   public record Keep(TopicLimits limits, long turn, Ticket ticket) implements Command {}
+
+  /** What a node's rooms share. {@code records} reads a user's record. */
+  public record Parts(
+      Node node,
+      Hooks hooks,
+      boolean isDurable,
+      Moderator moderator,
+      Closures closures,
+      Function<String, CompletableFuture<Stays>> records) {}
 
   public static final String KIND = "room";
   public static final Duration KEEP_POSTS = Duration.ofHours(1);
@@ -72,36 +130,26 @@ public final class Room implements Behavior<Room.Command> {
   private static final long MOST_BYTES_KEPT = 1L << 30;
 
   private final Publisher<Post> topic;
-  private final Hooks hooks;
-  private final boolean isDurable;
-
-  /** Null if the hooks check no posts. */
-  private final @Nullable Moderator moderator;
-
-  private @Nullable PostChecks checks;
+  private final Parts parts;
+  private final long startedAt;
+  private @Nullable Doorway doorway;
   private @Nullable Reviser<Post> reviser;
   private @Nullable Turn turn;
 
-  private Room(Publisher<Post> topic, Hooks hooks, boolean isDurable, Moderator moderator) {
+  private Room(Publisher<Post> topic, Parts parts) {
     this.topic = topic;
-    this.hooks = hooks;
-    this.isDurable = isDurable;
-    this.moderator = moderator.isOn() ? moderator : null;
+    this.parts = parts;
+    startedAt = parts.node().nanoTime();
   }
 
-  /** With zero for {@code keepPosts} they are only in memory, and with null kept as by default. */
+  /** With null for {@code keepPosts}, durable posts are kept as by default. */
   public static EntityTopics<Command, Post> declare(
-      Node node,
-      Hooks hooks,
-      Moderator moderator,
-      KeepAliveOptions shared,
-      @Nullable Duration keepPosts) {
+      Parts parts, KeepAliveOptions shared, @Nullable Duration keepPosts) {
     KeepAliveOptions options = shared.withIdleTimeout(PASSIVATE_AFTER).withStartOnDemand();
-    boolean isDurable = isDurable(keepPosts);
-    Function<Publisher<Post>, Room> factory = topic -> new Room(topic, hooks, isDurable, moderator);
-    return isDurable
-        ? node.durableTopics(KIND, Post.class, factory, options, durability(keepPosts))
-        : node.entityTopics(KIND, Post.class, factory, options, NUMBERING);
+    Function<Publisher<Post>, Room> factory = topic -> new Room(topic, parts);
+    return parts.isDurable()
+        ? parts.node().durableTopics(KIND, Post.class, factory, options, durability(keepPosts))
+        : parts.node().entityTopics(KIND, Post.class, factory, options, NUMBERING);
   }
 
   public static boolean isDurable(@Nullable Duration keepPosts) {
@@ -136,8 +184,8 @@ public final class Room implements Behavior<Room.Command> {
   @Override
   public void onMessage(Context<Command> self, Command command) {
     switch (command) {
-      case Publish request -> check(self, request);
-      case Edit(long number, var post, var ticket) -> reviser(self).replace(number, post, ticket);
+      case Publish request -> doorway(self).add(request);
+      case Edit request -> doorway(self).add(request);
       case Delete(var numbers, var ticket) -> reviser(self).withdraw(numbers, ticket);
       case Erase(long claimed, var ticket) -> {
         if (turn().take(claimed, ticket, topic)) {
@@ -145,10 +193,16 @@ public final class Room implements Behavior<Room.Command> {
         }
       }
       case DropUnchecked(var author, var ticket) -> {
-        if (checks != null) {
-          checks.refuseAllOf(author);
+        if (author == null) {
+          doorway(self).clear();
+        } else {
+          doorway(self).doubt(author);
         }
-        topic.reject(ticket, Reviser.GONE.why()); // Once all that has passed is on disk.
+        if (reviser == null) {
+          topic.reject(ticket, Reviser.GONE.why());
+        } else {
+          reviser.withdraw(List.of(), ticket); // It follows the edits that wait there.
+        }
       }
       case Keep(var limits, long claimed, var ticket) -> {
         if (turn().take(claimed, ticket, topic)) {
@@ -172,22 +226,23 @@ public final class Room implements Behavior<Room.Command> {
     return reviser;
   }
 
-  private void check(Context<Command> self, Publish request) {
-    if (moderator == null) {
-      publish(request);
-      return;
+  private Doorway doorway(Context<Command> self) {
+    if (doorway == null) {
+      doorway = new Doorway(self, topic, parts, startedAt, text -> enter(self, text));
     }
-    if (checks == null) {
-      checks = new PostChecks(self, topic, moderator, this::publish);
-    }
-    checks.add(request);
+    return doorway;
   }
 
-  private Receipt publish(Publish request) {
-    Receipt receipt = topic.publish(request.post(), request.ticket());
-    if (!isDurable && receipt instanceof Receipt.Accepted accepted && !accepted.repeat()) {
-      hooks.onPublished(topic.id(), accepted.position(), request.post());
+  private void enter(Context<Command> self, Text text) {
+    if (text instanceof Edit edit) {
+      reviser(self).replace(edit.number(), edit.post(), edit.ticket());
+    } else if (topic.publish(text.post(), text.ticket()) instanceof Receipt.Accepted accepted) {
+      if (!parts.isDurable() && !accepted.repeat()) {
+        parts.hooks().onPublished(topic.id(), accepted.position(), text.post());
+      }
+      if (parts.moderator().isOn() && text.ticket().key() instanceof Key key) {
+        parts.moderator().onPublished(topic.id(), key);
+      }
     }
-    return receipt;
   }
 }

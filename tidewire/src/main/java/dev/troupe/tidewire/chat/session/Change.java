@@ -191,9 +191,12 @@ public final class Change {
   private void send(Intent intent) {
     sent = intent;
     sentAt = chat.nanoTime();
-    Duration left = Duration.ofNanos(Math.max(1, endsAt - sentAt));
+    if (endsAt - sentAt <= 0) {
+      return; // Its timer is due. The node may have been paused while its user was erased.
+    }
+    Duration left = Duration.ofNanos(endsAt - sentAt);
     self.onComplete(
-        chat.memberships().change(session.client.user(), intent, left),
+        session.client.write(() -> chat.memberships().change(session.client.user(), intent, left)),
         verdict -> onVerdict(intent, verdict),
         _ -> {
           if (!over.isDone()) {

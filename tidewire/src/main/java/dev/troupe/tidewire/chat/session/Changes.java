@@ -1,7 +1,6 @@
 package dev.troupe.tidewire.chat.session;
 
 import dev.troupe.process.Context;
-import dev.troupe.tidewire.chat.Client;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.SessionMessage;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Changes {
   final Context<SessionMessage> self;
   final ChatParts chat;
-  final Client client;
+  final WatchedClient client;
   final Reader<Post> reader;
   final Following following;
 
@@ -41,7 +40,7 @@ final class Changes {
   Changes(
       Context<SessionMessage> self,
       ChatParts chat,
-      Client client,
+      WatchedClient client,
       Reader<Post> reader,
       Following following,
       Context.Callback<Notice.Answer> onAnswer) {

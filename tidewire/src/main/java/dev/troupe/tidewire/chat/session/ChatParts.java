@@ -3,6 +3,8 @@ package dev.troupe.tidewire.chat.session;
 import dev.troupe.node.Node;
 import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.chat.closure.Closers;
+import dev.troupe.tidewire.chat.closure.Closures;
 import dev.troupe.tidewire.chat.forwarder.Blockages;
 import dev.troupe.tidewire.chat.forwarder.Forwarders;
 import dev.troupe.tidewire.chat.forwarder.SignInQueue;
@@ -44,6 +46,8 @@ public record ChatParts(
     Attendance attendance,
     Witnesses witnesses,
     Disconnections disconnections,
+    Closures closures,
+    Closers closers,
     ReadMarks readMarks,
     Receipts receipts,
     Conversations<Post> conversations,

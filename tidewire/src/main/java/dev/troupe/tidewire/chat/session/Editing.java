@@ -8,6 +8,7 @@ import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.Request;
 import dev.troupe.tidewire.chat.SessionMessage;
+import dev.troupe.tidewire.chat.room.Standing;
 import dev.troupe.tidewire.stays.EndedStay;
 import dev.troupe.tidewire.stays.Stay;
 import dev.troupe.tidewire.stays.Stays;
@@ -17,6 +18,7 @@ import dev.troupe.topics.Revision;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One session's edits and deletions, which it carries out one after another. */
@@ -27,6 +29,7 @@ final class Editing {
   private final ChatParts chat;
   private final Client client;
   private final Function<String, @Nullable Position> joinedAt;
+  private final Supplier<Standing> standings;
   private final Queue<Request.OfAPost> waiting = new ArrayDeque<>(1);
 
   /** {@code joinedAt} gives null for a room that the user is not known to be in. */
@@ -34,11 +37,13 @@ final class Editing {
       Context<SessionMessage> self,
       ChatParts chat,
       Client client,
-      Function<String, @Nullable Position> joinedAt) {
+      Function<String, @Nullable Position> joinedAt,
+      Supplier<Standing> standings) {
     this.self = self;
     this.chat = chat;
     this.client = client;
     this.joinedAt = joinedAt;
+    this.standings = standings;
   }
 
   /** What a user with these stays gets of an event: no edit of a post that it may not read. */
@@ -88,8 +93,9 @@ final class Editing {
     self.onComplete(
         chat.corrections().prepare(client.user(), request, since.offset()),
         step -> {
+          Standing standing = standings.get();
           if (since.equals(joinedAt.apply(request.room()))) {
-            self.onComplete(step.get(), this::end);
+            self.onComplete(step.take(standing), this::end);
           } else {
             end(unavailable);
           }

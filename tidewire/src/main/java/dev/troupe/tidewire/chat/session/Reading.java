@@ -3,7 +3,6 @@ package dev.troupe.tidewire.chat.session;
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.Chat;
-import dev.troupe.tidewire.chat.Client;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Done;
@@ -42,7 +41,7 @@ final class Reading {
 
   private final Context<SessionMessage> self;
   private final ChatParts chat;
-  private final Client client;
+  private final WatchedClient client;
   private final Reader<Post> reader;
   private final Supplier<Stays> copy;
   private final Predicate<String> trusts;
@@ -62,7 +61,7 @@ final class Reading {
   Reading(
       Context<SessionMessage> self,
       ChatParts chat,
-      Client client,
+      WatchedClient client,
       Reader<Post> reader,
       Supplier<Stays> copy,
       Predicate<String> trusts) {
@@ -136,7 +135,10 @@ final class Reading {
 
   private void write(Request.Read request) {
     self.onComplete(
-        chat.readMarks().mark(client.user(), request.room(), request.position(), self.pid()),
+        client.write(
+            () ->
+                chat.readMarks()
+                    .mark(client.user(), request.room(), request.position(), self.pid())),
         _ -> endMark(new Done(request.tag())),
         _ -> endMark(new Notice.Unconfirmed(request.tag(), Reason.TIMEOUT)));
   }

@@ -24,6 +24,7 @@ import dev.troupe.tidewire.chat.forwarder.FromUser;
 import dev.troupe.tidewire.chat.forwarder.FromUser.Forwarded;
 import dev.troupe.tidewire.chat.presence.Disconnections;
 import dev.troupe.tidewire.chat.room.Room;
+import dev.troupe.tidewire.chat.room.Standing;
 import dev.troupe.tidewire.chat.room.Verdicts;
 import dev.troupe.tidewire.stays.Stay;
 import dev.troupe.tidewire.stays.Stays;
@@ -387,6 +388,7 @@ public final class Session extends Trust
 
   private void say(Context<SessionMessage> self, Request.Say say) throws Exception {
     long tag = say.tag();
+    Standing standing = standing();
     if (!isSignedIn() || !Naming.isName(say.room()) || !takesPosts(say.room())) {
       if (admitsMember(self, tag, say.room())) {
         refuse(tag, Refusal.UNAVAILABLE);
@@ -394,10 +396,10 @@ public final class Session extends Trust
     } else if (isTooLate(say)) {
       refuse(tag, Refusal.OVERLOADED);
     } else if (submitter != null || Submitter.isNeeded(client, receiptsByMail)) {
-      submitter(self).submit(say);
+      submitter(self).submit(say, standing);
     } else {
       receiptsByMail++;
-      Submitter.submitByMail(self, chat, say.by(client.user()), say);
+      Submitter.submitByMail(self, chat, say.by(client.user()), say, standing);
     }
   }
 
@@ -438,7 +440,10 @@ public final class Session extends Trust
 
   private void edit(Context<SessionMessage> self, Request.OfAPost request) throws Exception {
     if (admitsMember(self, request.tag(), request.room())) {
-      editing = editing != null ? editing : new Editing(self, chat, client, this::readableAfter);
+      editing =
+          editing != null
+              ? editing
+              : new Editing(self, chat, client, this::readableAfter, this::standing);
       editing.add(request);
     }
   }

@@ -8,6 +8,7 @@ import dev.troupe.tidewire.chat.Request;
 import dev.troupe.tidewire.chat.SessionMessage;
 import dev.troupe.tidewire.chat.forwarder.Audience;
 import dev.troupe.tidewire.chat.room.Room;
+import dev.troupe.tidewire.chat.room.Standing;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Reader;
 import dev.troupe.topics.Receipt;
@@ -66,7 +67,7 @@ public final class Submitter {
   /** Has the posts that wait looked at. */
   public record Look() implements SessionMessage.Internal {}
 
-  private record Paced(Request.Say say, long since) {}
+  private record Paced(Request.Say say, Standing standing, long since) {}
 
   private final Context<SessionMessage> self;
   private final ChatParts chat;
@@ -106,26 +107,26 @@ public final class Submitter {
 
   /** The session gets a {@link Session.Local.Receipted}. */
   static void submitByMail(
-      Context<SessionMessage> self, ChatParts chat, Post post, Request.Say say) {
+      Context<SessionMessage> self, ChatParts chat, Post post, Request.Say say, Standing standing) {
     long tag = say.tag();
     chat.rooms()
         .get(say.room())
         .submit(
             keyOf(post, say),
             say.after(),
-            request(post),
+            request(post, standing),
             self.pid(),
             it -> new Session.Local.Receipted(tag, it));
   }
 
-  void submit(Request.Say say) throws Exception {
+  void submit(Request.Say say, Standing standing) throws Exception {
     long now = chat.nanoTime();
     if (waiting.isEmpty() && !client.wasSlowLately(now)) {
-      submitAtOnce(say);
+      submitAtOnce(say, standing);
     } else if (waitingUnits >= MOST_WAITING) {
       client.onNotice(new Refused(say.tag(), Refusal.OVERLOADED));
     } else {
-      waiting.add(new Paced(say, now));
+      waiting.add(new Paced(say, standing, now));
       waitingUnits += units(say);
       submitWhatFits();
     }
@@ -134,13 +135,14 @@ public final class Submitter {
   /** A leave or the session's end must not overtake the posts that came before it. */
   void flush() throws Exception {
     while (!waiting.isEmpty()) {
+      Standing standing = waiting.element().standing();
       Request.Say say = takeNext();
       if (!reader.isInReach(say.room())) {
         client.onNotice(new Refused(say.tag(), Refusal.UNAVAILABLE));
       } else if (mayOutwaitItsKey(say, chat.nanoTime())) {
         client.onNotice(new Refused(say.tag(), Refusal.OVERLOADED));
       } else {
-        submitAtOnce(say);
+        submitAtOnce(say, standing);
       }
     }
   }
@@ -163,15 +165,17 @@ public final class Submitter {
   }
 
   /** A room that catches up sends thousands of receipts at once. Callbacks overflow no mailbox. */
-  private void submitAtOnce(Request.Say say) {
+  private void submitAtOnce(Request.Say say, Standing standing) {
     Post post = say.by(client.user());
     if (receiptsByMail < MOST_RECEIPTS_BY_MAIL) {
       receiptsByMail++;
-      submitByMail(self, chat, post, say);
+      submitByMail(self, chat, post, say, standing);
     } else {
       long tag = say.tag();
       self.onComplete(
-          chat.rooms().get(say.room()).submit(keyOf(post, say), say.after(), request(post)),
+          chat.rooms()
+              .get(say.room())
+              .submit(keyOf(post, say), say.after(), request(post, standing)),
           receipt -> onReceipt(tag, receipt));
     }
   }
@@ -188,7 +192,7 @@ public final class Submitter {
       roundBegan = now;
       unitsInRound = 0;
     }
-    while (waiting.peek() instanceof Paced(var say, long since)) {
+    while (waiting.peek() instanceof Paced(var say, var standing, long since)) {
       int window = now - since >= LONGEST_WAIT ? WINDOW_OF_THE_OVERDUE : window(now);
       if (!reader.isInReach(say.room())) {
         client.onNotice(new Refused(takeNext().tag(), Refusal.UNAVAILABLE));
@@ -196,8 +200,8 @@ public final class Submitter {
         client.onNotice(new Refused(takeNext().tag(), Refusal.OVERLOADED));
       } else if (unitsInRound < window && unitsOnTheirWay() < window) {
         unitsInRound += units(say);
-        onTheirWay.add(new Paced(say, now));
-        submitAtOnce(takeNext());
+        onTheirWay.add(new Paced(say, standing, now));
+        submitAtOnce(takeNext(), standing);
       } else {
         lookLater();
         return;
@@ -241,8 +245,8 @@ public final class Submitter {
     return say.key() == null ? null : new Key(post.author(), say.key());
   }
 
-  private static Function<Ticket, Room.Command> request(Post post) {
-    return ticket -> new Room.Publish(post, ticket);
+  private static Function<Ticket, Room.Command> request(Post post, Standing standing) {
+    return ticket -> Room.Publish.of(post, standing, ticket);
   }
 
   private void onReceipt(long tag, Receipt receipt) throws Exception {

@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.chat.session;
 
 import dev.troupe.tidewire.chat.forwarder.Heard;
+import dev.troupe.tidewire.chat.room.Standing;
 import dev.troupe.tidewire.lease.Lease;
 import dev.troupe.tidewire.stays.Stays;
 import java.time.Duration;
@@ -40,6 +41,11 @@ abstract class Trust {
   final void setReadAt(long time) {
     readAt = time;
     lease = null;
+  }
+
+  /** For a request to a room. Take it first, and then ask whether the copy is trusted. */
+  final Standing standing() {
+    return new Standing(user(), copy().asBase(), chat.nanoTime());
   }
 
   /** For a request, or for what has been read on its behalf. */

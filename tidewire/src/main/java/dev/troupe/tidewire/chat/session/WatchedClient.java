@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ final class WatchedClient extends AtomicInteger implements Client {
 
   private final Client client;
   private final ChatParts chat;
+  private final long since;
 
   /** Most clients never have one. */
   private @Nullable Delays delays;
@@ -60,6 +62,12 @@ final class WatchedClient extends AtomicInteger implements Client {
   WatchedClient(Client client, ChatParts chat) {
     this.client = client;
     this.chat = chat;
+    since = chat.nanoTime();
+  }
+
+  /** Begins a write for this client, unless its user has been closed since it came. */
+  <T> CompletableFuture<T> write(Supplier<CompletableFuture<T>> write) {
+    return chat.closures().write(user(), since, write);
   }
 
   /** The objects that a delivery reads. */

@@ -1,0 +1,13 @@
+# W2490. A removed user's post appears after the removal's answer
+
+**Found by** a model's test on real nodes, with a link that stalled for 1.4 s: ten of twelve posts were published over a second after the 204. A post in a check could come 30 s late, and the promise had been weakened for that.
+
+**Cause.** Only the session looked at the membership. A removal stopped new posts, and knew nothing of those that were on their way.
+
+**Fix.** A post or an edit carries its session's finding that the user is a member, with the time and the record's version (`Standing`). The room's `Doorway` takes that word for 1.5 s, unless it is from before this run of the room or from before that user's removal. Otherwise the room reads the user's record itself. A removal tells the room before it answers. See [the design](../nothing-after-the-answer.md).
+
+**Test.** `OnItsWayTest`, `LateStandingTest`, and `verify/cases/run . storms/on-its-way`.
+
+**Cost.** A post has about 25 bytes more between nodes, and its session and its room read the clock. A post that is late, slowly checked or the first to wake its room costs a read of one record. A removal takes one more round trip. If the room does not answer, it waits 1.5 s more when the room is out of reach, and 6.5 s at most when it is only slow.
+
+**What remains.** A room that is out of reach may have given a post its place before the removal, and its next owner may find it on the disks. That post comes before all that follow the answer. A signal or a deletion that is on its way is not looked at again.

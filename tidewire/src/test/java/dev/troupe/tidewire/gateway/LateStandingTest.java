@@ -1,0 +1,101 @@
+package dev.troupe.tidewire.gateway;
+
+import static dev.troupe.tidewire.gateway.Talker.PATIENCE;
+import static dev.troupe.tidewire.gateway.Talker.type;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.ChatTiming;
+import dev.troupe.tidewire.chat.Hooks;
+import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.chat.Rejections;
+import dev.troupe.tidewire.chat.room.Room;
+import dev.troupe.tidewire.chat.room.Standing;
+import dev.troupe.topics.Receipt;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a node does that has found something out, and is held up before it acts on that. */
+@SuppressWarnings("NullAway.Init")
+class LateStandingTest {
+  private static final Receipt REFUSED = new Receipt.Rejected(Rejections.UNAVAILABLE);
+
+  @TempDir static Path folder;
+
+  private static DurableServers servers;
+  private static Chat chat;
+
+  @BeforeAll
+  static void start() throws IOException {
+    servers = new DurableServers(folder, Hooks.none());
+    chat = servers.chat();
+  }
+
+  @AfterAll
+  static void stop() {
+    servers.close();
+  }
+
+  /** W2490. */
+  @Test
+  void aRoomThatHasMovedSinceTheRemovalRefusesThePostToo() {
+    Standing standing = join("ada", "moved");
+    chat.backend().removeMember("ada", "moved", PATIENCE).join();
+    String owner = chat.room("moved").reach().join().node().name();
+    chat.room("moved").moveTo(owner.equals("n0") ? "n1" : "n0").join();
+
+    assertThat(post(standing, "moved")).isEqualTo(REFUSED);
+  }
+
+  /** W2490. */
+  @Test
+  void aLaterStayDoesNotBringAPostBack() {
+    Standing standing = join("bob", "again");
+    chat.backend().removeMember("bob", "again", PATIENCE).join();
+    Standing later = join("bob", "again");
+
+    assertThat(post(standing, "again")).isEqualTo(REFUSED);
+    assertThat(post(later, "again")).isInstanceOf(Receipt.Accepted.class);
+  }
+
+  @Test
+  void aMembersPostPassesHoweverOldItsStandingIs() {
+    Standing now = join("cem", "old");
+    var old = new Standing("cem", now.version(), now.foundAt() - PATIENCE.toNanos());
+
+    assertThat(post(old, "old")).isInstanceOf(Receipt.Accepted.class);
+  }
+
+  /** W2493. */
+  @Test
+  void aClosingThatWasHeldUpSparesALaterConnection() {
+    var close = chat.parts().closers().prepare("dan").join();
+    long began = chat.nanoTime();
+    servers.api.erase("/v1/users/dan");
+    assertThat(chat.nanoTime() - began).isGreaterThan(ChatTiming.STANDS_BY_FOR.toNanos());
+    Talker dan = servers.signIn(1, "dan");
+
+    assertThat(close.get()).failsWithin(PATIENCE);
+
+    assertThat(type(dan.ask("join", "anew"))).isEqualTo("done");
+  }
+
+  private static Standing join(String user, String room) {
+    chat.backend().addMember(user, room, PATIENCE).join();
+    return new Standing(
+        user, chat.parts().memberships().read(user).join().asBase(), chat.nanoTime());
+  }
+
+  private static Receipt post(Standing standing, String room) {
+    var post = new Post(standing.user(), "late", 0);
+    return chat.parts()
+        .rooms()
+        .get(room)
+        .submit(null, ticket -> Room.Publish.of(post, standing, ticket))
+        .join();
+  }
+}
