@@ -4,9 +4,9 @@ import java.util.Collection;
 
 /**
  * Changes what a durable topic has published; see {@link Publisher#reviser}. Use it inside its
- * entity's handlers. It carries out one request at a time, and sends each its receipt. A request
- * reads its messages first, so its notice is a later write than that of the handler which has
- * asked.
+ * entity's handlers. It sends each request its receipt. A clearing is published at once, in order
+ * with what the handler publishes. The other requests are carried out one at a time after their
+ * handlers have returned, and so in later writes.
  *
  * <p>Each change publishes a {@linkplain Revision notice}. Once that is accepted, no history,
  * summary or export that begins later has the earlier form, and the disks wipe it. A subscriber
@@ -23,15 +23,18 @@ public interface Reviser<E> {
 
   /**
    * Gives the message at an offset a new form. The ticket's key tells a retry, as for {@link
-   * Publisher#publish(Object, Ticket)}.
+   * Publisher#publish(Object, Ticket)}. The new form keeps the stored fields that this version does
+   * not know. The request is rejected if they have no place in it, or if it would make the messages
+   * of one write larger than a write may be, which is 21 MiB or more.
    *
    * @throws dev.troupe.process.InvalidMessageException if it cannot be encoded, or is too large
    */
   void replace(long offset, E message, Ticket ticket);
 
   /**
-   * Removes messages with all their forms. The offset of a replacement stands for its message. The
-   * receipt is {@link #GONE} only if all of them are. A full disk does not refuse it.
+   * Removes messages with all their forms, also those that this version cannot decode. The offset
+   * of any replacement stands for its message. The receipt is {@link #GONE} only if all of them
+   * are. A full disk does not refuse it.
    *
    * @throws IllegalArgumentException for more than {@link #MAX_WITHDRAWN}
    */

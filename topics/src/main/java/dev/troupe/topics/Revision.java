@@ -30,6 +30,7 @@ public sealed interface Revision {
   /**
    * The messages at these offsets are gone. With none, the event holds the place of such a message,
    * or of a {@link Replacement} that holds no longer. Its own message is the reviser's placeholder.
+   * Only a replacement's place has a key, whose id is the offset of the message that it replaced.
    */
   @TypeName("dev.troupe.topics.Withdrawal")
   record Withdrawal(List<Long> offsets) implements Revision {

@@ -7,8 +7,14 @@ import java.util.List;
  *
  * @param after the offset before the first. If that is more than was asked for, those between are
  *     gone
+ * @param blockBytes what the first one's block weighs now. A seat reads and sends that in one piece
  */
-public record Records(long after, List<LogRecord> all) {
+public record Records(long after, List<LogRecord> all, int blockBytes) {
+  /** For one who needs no weight. */
+  public Records(long after, List<LogRecord> all) {
+    this(after, all, 0);
+  }
+
   /** The offset from which to read on. */
   public long last() {
     return after + all.size();
@@ -25,6 +31,7 @@ public record Records(long after, List<LogRecord> all) {
         all.stream()
             .takeWhile(it -> tip.shown(it.offset()) == it.offset() + shift)
             .map(it -> it.shiftedBy(shift))
-            .toList());
+            .toList(),
+        blockBytes);
   }
 }

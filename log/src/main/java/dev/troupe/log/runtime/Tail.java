@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The records of a held log that wait for a commit. Its {@link HeldLog} guards it. */
 final class Tail {
   final HeldLog.Listener listener;
-  private final KeptLimits kept;
+  final KeptLimits kept;
   private @Nullable ByteBuffer records;
   private int releasedBytes;
   private long released;

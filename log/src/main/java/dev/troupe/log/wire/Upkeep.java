@@ -68,7 +68,7 @@ public record Upkeep(
   }
 
   /** The limits of the log's kind, with its own in their place. */
-  KeptLimits over(KeptLimits ofKind) {
+  public KeptLimits over(KeptLimits ofKind) {
     return !hasLimits()
         ? ofKind
         : new KeptLimits(

@@ -140,6 +140,18 @@ class EditsTest {
     assertThat(texts("rights")).isEmpty();
   }
 
+  /** T2435. */
+  @Test
+  void theNumberOfAnEarlierEditIsThatOfNoPost() {
+    Talker dora = servers.signIn(0, "dora", "twice");
+    long post = dora.say("twice", "first");
+    edit(dora, "twice", post, "second");
+    edit(dora, "twice", post, "third");
+
+    assertThat(reason(delete(dora, "twice", post + 1))).isEqualTo("no_such_post");
+    assertThat(texts("twice")).containsExactly("third");
+  }
+
   @Test
   void aMemberWhoMayNotReadAPostGetsNoEditOfIt() {
     Talker dan = servers.signIn(1, "dan", "late");

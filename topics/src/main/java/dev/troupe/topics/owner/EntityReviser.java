@@ -3,12 +3,15 @@ package dev.troupe.topics.owner;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.troupe.cluster.codec.Codec;
-import dev.troupe.log.runtime.HeldLog;
+import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Context;
-import dev.troupe.topics.Event.Published;
+import dev.troupe.process.InvalidMessageException;
+import dev.troupe.process.message.Messages;
+import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Reviser;
 import dev.troupe.topics.Revision;
 import dev.troupe.topics.Revision.Replaced;
@@ -16,7 +19,6 @@ import dev.troupe.topics.Revision.Replacement;
 import dev.troupe.topics.Revision.Withdrawal;
 import dev.troupe.topics.Ticket;
 import dev.troupe.topics.TopicLimits;
-import dev.troupe.topics.TopicUnavailableException;
 import dev.troupe.topics.wire.Frame;
 import dev.troupe.topics.wire.TopicEntry;
 import java.util.ArrayDeque;
@@ -31,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,58 +41,87 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a message's text is only in its own place and in the notice that its {@link
  * Replaced} names. So each request reads its messages only once all earlier notices are on disk,
- * and empties that notice.
+ * and empties that notice. A clearing reads nothing and overtakes them, so they ignore what it
+ * took.
  */
 final class EntityReviser<E> implements Reviser<E> {
   /** Each takes a read and two commits, and a ticket is good for 3 s. */
   private static final int MOST_WAITING = 200;
 
+  private static final String WOULD_ERASE =
+      "the message has parts that only another version knows, and this would erase them";
+  private static final String TOO_LARGE =
+      "too large, together with the messages that were stored in one write with it";
+
   /** {@code read} takes the topic's head, and gives what is then done in the entity. */
   private record Request(Ticket ticket, Function<Position, CompletableFuture<Runnable>> read) {}
 
   /** A message that is replaced, with its new form. */
-  private record Edit(Published<Object> original, Bytes message) {}
+  private record Edit(StoredEntry original, Bytes message) {}
 
   private final Context<?> self;
   private final EntityPublisher<E> publisher;
-  private final OwnedTopic topic;
-  private final HeldLog held;
+  private final DurableLog log;
   private final Codec codec;
   private final E placeholder;
   private final Bytes encodedPlaceholder;
+  private final long mostBlockBytes;
   private final Queue<Request> waiting = new ArrayDeque<>(1);
+
+  /** The offset of the last clearing of this run. */
+  private long cleared;
 
   EntityReviser(
       Context<?> self,
       EntityPublisher<E> publisher,
-      OwnedTopic topic,
-      HeldLog held,
+      DurableLog log,
       Codec codec,
-      E placeholder) {
+      E placeholder,
+      long mostBlockBytes) {
     this.self = self;
     this.publisher = publisher;
-    this.topic = topic;
-    this.held = held;
+    this.log = log;
     this.codec = codec;
     this.placeholder = placeholder;
+    this.mostBlockBytes = mostBlockBytes;
     encodedPlaceholder = encoded(placeholder);
   }
 
   @Override
   public void replace(long offset, E message, Ticket ticket) {
-    Bytes encoded = encoded(message);
+    var next = new Frame.Verbatim(Messages.frozen(message), encoded(message));
     add(
         ticket,
         head -> read(offset, head),
-        (_, found) -> {
-          if (found.orElse(null) instanceof Published<Object> original && !original.isNotice()) {
-            var notice = new Change(new Replacement(offset), new Edit(original, encoded));
-            notice.emptyNoticeOf(original);
-            publish(notice, message, ticket);
-          } else {
-            publisher.reject(ticket, GONE.why());
-          }
-        });
+        (_, found) ->
+            standing(found.stream().toList()).stream()
+                .filter(StoredEntry::isMessage)
+                .findAny()
+                .ifPresentOrElse(
+                    original -> replace(original, next, ticket),
+                    () -> publisher.reject(ticket, GONE.why())));
+  }
+
+  private void replace(StoredEntry original, Frame.Verbatim next, Ticket ticket) {
+    Bytes whole;
+    try {
+      whole = codec.withUnknownPartsOf(List.of(original.message()), next.encoded());
+    } catch (DecodeException _) {
+      publisher.reject(ticket, WOULD_ERASE);
+      return;
+    }
+    long growth = whole.length() - original.message().length();
+    if (growth > 0 && original.blockBytes() + growth > mostBlockBytes) {
+      publisher.reject(ticket, TOO_LARGE);
+      return;
+    }
+    var notice = new Change(new Replacement(original.offset()), new Edit(original, whole));
+    notice.emptyNoticeOf(original);
+    try {
+      publish(notice, new Frame.Verbatim(next.message(), whole), ticket);
+    } catch (InvalidMessageException _) { // With its key, or with the fields that it has kept.
+      publisher.reject(ticket, TOO_LARGE);
+    }
   }
 
   @Override
@@ -100,21 +132,21 @@ final class EntityReviser<E> implements Reviser<E> {
               .formatted(MAX_WITHDRAWN, offsets.size()));
     }
     List<Long> asked = List.copyOf(offsets);
-    add(ticket, head -> readWithOriginals(asked, head), (_, found) -> withdrawAll(found, ticket));
+    add(
+        ticket,
+        head -> readWithOriginals(asked, head),
+        (_, found) -> withdrawAll(standing(found), ticket));
   }
 
-  private void withdrawAll(List<Published<Object>> found, Ticket ticket) {
-    var gone = new TreeSet<Long>();
-    found.forEach(
-        it ->
-            gone.add(it.revision() instanceof Replacement(long of) ? of : it.position().offset()));
-    if (gone.isEmpty()) {
+  private void withdrawAll(List<StoredEntry> found, Ticket ticket) {
+    if (found.isEmpty()) {
       publisher.reject(ticket, GONE.why());
       return;
     }
-    var notice = new Change(new Withdrawal(List.copyOf(gone)), null);
-    for (Published<Object> each : found) {
-      notice.empty(each.position().offset(), each.timeMillis());
+    var notice = new Change(new Withdrawal(List.copyOf(subjectsOf(found))), null);
+    for (StoredEntry each : found) {
+      long of = each.subject().orElseThrow();
+      notice.empty(each.offset(), each.front().millis(), of);
       notice.emptyNoticeOf(each);
     }
     publish(notice, placeholder, ticket);
@@ -122,17 +154,17 @@ final class EntityReviser<E> implements Reviser<E> {
 
   @Override
   public void clear(Ticket ticket) {
-    add(
-        ticket,
-        CompletableFuture::completedFuture,
-        (_, _) -> publish(new Change(new Revision.Clearing(), null), placeholder, ticket));
+    if (publish(new Change(new Revision.Clearing(), null), placeholder, ticket)
+        instanceof Receipt.Accepted accepted) {
+      cleared = Math.max(cleared, accepted.position().offset());
+    }
   }
 
   @Override
   public void keep(TopicLimits limits, Ticket ticket) {
     long millis = limits.age() == null ? 0 : limits.age().toMillis();
     long bytes = limits.bytes() == null ? 0 : Math.min(limits.bytes(), KeptLimits.UNLIMITED);
-    add(ticket, _ -> held.keep(millis, bytes), (head, _) -> publisher.accept(ticket, head));
+    add(ticket, _ -> log.held().keep(millis, bytes), (head, _) -> publisher.accept(ticket, head));
   }
 
   private <T> void add(
@@ -166,58 +198,48 @@ final class EntityReviser<E> implements Reviser<E> {
     }
   }
 
-  private void publish(Change notice, E message, Ticket ticket) {
-    var _ = publisher.publishFrame(new Frame(ticket.key(), notice, message, codec, true), ticket);
+  private Receipt publish(Change notice, Object message, Ticket ticket) {
+    return publisher.publishFrame(new Frame(ticket.key(), notice, message, codec, true), ticket);
   }
 
-  /** The messages and replacements at these offsets, and the messages of those replacements. */
-  private CompletableFuture<List<Published<Object>>> readWithOriginals(
+  /** The messages and replacements among them that no clearing has taken meanwhile. */
+  private List<StoredEntry> standing(List<StoredEntry> found) {
+    return found.stream().filter(it -> it.hasText() && it.offset() > cleared).toList();
+  }
+
+  private static TreeSet<Long> subjectsOf(List<StoredEntry> found) {
+    var all = new TreeSet<Long>();
+    found.forEach(it -> it.subject().ifPresent(all::add));
+    return all;
+  }
+
+  /** What is at these offsets, and the messages of those that are or were replacements. */
+  private CompletableFuture<List<StoredEntry>> readWithOriginals(
       List<Long> offsets, Position head) {
     return readAll(offsets, head)
         .thenCompose(
             found -> {
-              var all = new TreeSet<>(offsets);
-              for (Published<Object> each : found) {
-                if (each.revision() instanceof Replacement(long of)) {
-                  all.add(of);
-                }
-              }
-              return all.size() > offsets.size() ? readAll(all, head) : completedFuture(found);
+              TreeSet<Long> others = subjectsOf(found);
+              offsets.forEach(others::remove);
+              return readAll(others, head)
+                  .thenApply(more -> Stream.concat(found.stream(), more.stream()).toList());
             });
   }
 
-  private CompletableFuture<List<Published<Object>>> readAll(
-      Collection<Long> offsets, Position head) {
-    var reads = offsets.stream().map(offset -> read(offset, head)).toList();
+  private CompletableFuture<Optional<StoredEntry>> read(long offset, Position head) {
+    return offset < 1 || offset > head.offset()
+        ? completedFuture(Optional.empty())
+        : log.entryAt(offset);
+  }
+
+  /** It keeps none of their texts, which may be large. */
+  private CompletableFuture<List<StoredEntry>> readAll(Collection<Long> offsets, Position head) {
+    var reads =
+        offsets.stream()
+            .map(offset -> read(offset, head).thenApply(it -> it.map(StoredEntry::withoutMessage)))
+            .toList();
     return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
-        .thenApply(
-            _ ->
-                reads.stream()
-                    .flatMap(it -> it.resultNow().stream())
-                    .filter(it -> !it.isNotice() || it.revision() instanceof Replacement)
-                    .toList());
-  }
-
-  private CompletableFuture<Optional<Published<Object>>> read(long offset, Position head) {
-    if (offset < 1 || offset > head.offset()) {
-      return completedFuture(Optional.empty());
-    }
-    return topic
-        .read(offset - 1, offset, 1)
-        .thenApply(
-            slice ->
-                slice.messages().stream()
-                    .findFirst()
-                    .filter(_ -> slice.after() == offset - 1)
-                    .map(entry -> open(new Position(head.epoch(), offset), entry)));
-  }
-
-  private Published<Object> open(Position position, Bytes entry) {
-    if (new TopicEntry(position, entry.toArray()).open(topic.id(), Object.class, codec)
-        instanceof Published<Object> published) {
-      return published;
-    }
-    throw new TopicUnavailableException("This node cannot decode the message at " + position);
+        .thenApply(_ -> reads.stream().flatMap(it -> it.resultNow().stream()).toList());
   }
 
   private Bytes encoded(E message) {
@@ -234,14 +256,16 @@ final class EntityReviser<E> implements Reviser<E> {
       this.edit = edit;
     }
 
-    void empty(long offset, long millis) {
+    /** {@code of} is the offset of the message that it is or replaces. */
+    void empty(long offset, long millis, long of) {
+      Key key = of == offset ? null : StoredEntry.naming(of);
       emptied.put(
-          offset, TopicEntry.encode(null, millis, Withdrawal.NONE, encodedPlaceholder, codec));
+          offset, TopicEntry.encode(key, millis, Withdrawal.NONE, encodedPlaceholder, codec));
     }
 
-    void emptyNoticeOf(Published<Object> message) {
-      if (message.revision() instanceof Replaced(long by, long millis)) {
-        empty(by, millis);
+    void emptyNoticeOf(StoredEntry message) {
+      if (message.front().revision() instanceof Replaced(long by, long millis)) {
+        empty(by, millis, message.offset());
       }
     }
 
@@ -255,10 +279,10 @@ final class EntityReviser<E> implements Reviser<E> {
       var all = new TreeMap<>(emptied);
       if (edit instanceof Edit(var original, var message)) {
         all.put(
-            original.position().offset(),
+            original.offset(),
             TopicEntry.encode(
-                original.key(),
-                original.timeMillis(),
+                original.front().key(),
+                original.front().millis(),
                 new Replaced(offset, millis),
                 message,
                 codec));

@@ -50,6 +50,11 @@ public final class WriteBudget {
     largeHandlers = new ByteGate(engine, share);
   }
 
+  /** The most that one commit may have. */
+  long ofABlock() {
+    return ofAHandler + OF_A_TOPIC;
+  }
+
   static long weightOf(Frame frame) {
     return OVERHEAD_BYTES + (long) frame.entryLength();
   }

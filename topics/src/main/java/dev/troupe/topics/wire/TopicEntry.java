@@ -38,8 +38,12 @@ public final class TopicEntry implements Trace.Carrier {
   /** Enough for the milliseconds until the year 10000. */
   private static final int TIME_BYTES = 6;
 
-  /** What an entry has before its message. Every version can decode it. */
-  public record Front(long millis, @Nullable Key key, @Nullable Revision revision) {
+  /**
+   * What an entry has before its message. Every version can decode it.
+   *
+   * @param length where the message begins
+   */
+  public record Front(long millis, @Nullable Key key, @Nullable Revision revision, int length) {
     public static Front of(Bytes entry, Codec codec) {
       return decodeFront(new Input().wrap(entry.toArray(), 0, entry.length()), codec);
     }
@@ -105,14 +109,15 @@ public final class TopicEntry implements Trace.Carrier {
 
   /** Reads what {@link #encodeFront} has written, and leaves the message. */
   private static Front decodeFront(Input in, Codec codec) {
+    int whole = in.remaining();
     int flags = in.readByte();
     long millis = 0;
     for (int index = 0; (flags & HAS_TIME) != 0 && index < TIME_BYTES; index++) {
       millis = millis << Byte.SIZE | (in.readByte() & 0xff);
     }
     Key key = decodeKey(flags, in, codec);
-    return new Front(
-        millis, key, (flags & HAS_REVISION) != 0 ? codec.decode(in, Revision.class) : null);
+    Revision revision = (flags & HAS_REVISION) != 0 ? codec.decode(in, Revision.class) : null;
+    return new Front(millis, key, revision, whole - in.remaining());
   }
 
   /** A whole entry, for a message that is encoded already. */

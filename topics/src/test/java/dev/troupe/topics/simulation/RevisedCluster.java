@@ -44,6 +44,9 @@ final class RevisedCluster {
 
   record Clear(Ticket ticket) implements Request {}
 
+  /** One handler makes all of these. */
+  record Together(List<Request> all) implements Request {}
+
   record Keep(TopicLimits limits, Ticket ticket) implements Request {}
 
   /** By then each seat has sealed its changes, and applied what they tell. */
@@ -202,6 +205,7 @@ final class RevisedCluster {
         case Replace(long offset, var text, var ticket) -> reviser.replace(offset, text, ticket);
         case Withdraw(var offsets, var ticket) -> reviser.withdraw(offsets, ticket);
         case Clear(var ticket) -> reviser.clear(ticket);
+        case Together(var all) -> all.forEach(it -> onMessage(self, it));
         case Keep(var limits, var ticket) -> reviser.keep(limits, ticket);
       }
     }

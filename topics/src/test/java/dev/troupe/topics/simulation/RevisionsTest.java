@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network;
 import dev.troupe.log.simulation.LogDisk;
+import dev.troupe.process.Pid;
 import dev.troupe.topics.Event;
+import dev.troupe.topics.From;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
@@ -20,11 +22,14 @@ import dev.troupe.topics.simulation.RevisedCluster.Clear;
 import dev.troupe.topics.simulation.RevisedCluster.Keep;
 import dev.troupe.topics.simulation.RevisedCluster.Replace;
 import dev.troupe.topics.simulation.RevisedCluster.Say;
+import dev.troupe.topics.simulation.RevisedCluster.Together;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -186,6 +191,71 @@ class RevisionsTest {
     assertThat(nodes.onDisks()).contains("before").doesNotContain("secret");
   }
 
+  /** T2434. */
+  @Test
+  void aClearingTakesWhatWasAskedBeforeItAndNothingLater() {
+    nodes.say("old");
+    var edit = nodes.topic(0).submit(null, it -> new Replace(1, "old too", it));
+    var clearing = nodes.topic(0).submit(null, Clear::new);
+    var post = nodes.topic(0).submit(null, it -> new Say("later", it));
+
+    assertThat(offsetIn(nodes.cluster.await(post)))
+        .isGreaterThan(offsetIn(nodes.cluster.await(clearing)));
+    nodes.cluster.await(edit);
+    assertThat(nodes.history()).containsExactly("all gone", "later");
+
+    nodes.ask(null, it -> new Together(List.of(new Clear(it), new Say("snapshot", it))));
+    assertThat(nodes.history()).containsExactly("all gone", "snapshot");
+  }
+
+  /** T2435. */
+  @Test
+  void anEarlierReplacementStandsForItsMessageToo() {
+    nodes.say("said");
+    long first = offsetIn(nodes.replace(1, "edited"));
+    nodes.replace(1, "edited again");
+
+    assertThat(nodes.withdraw(first)).isInstanceOf(Receipt.Accepted.class);
+
+    assertThat(nodes.history()).containsExactly("gone []", "gone []", "gone []", "gone [1]");
+    assertThat(nodes.withdraw(first)).isEqualTo(Reviser.GONE);
+  }
+
+  /** T2437. */
+  @Test
+  void theOwnersMemoryKeepsToTheTopicsLimits() {
+    keep(new TopicLimits(ofSeconds(5), null));
+    nodes.ask(null, ticket -> new Say("secret", ticket));
+    var heard = new ArrayList<Event<String>>();
+    subscribe(From.now(), new ArrayList<>()); // So the topic keeps its owner.
+    nodes.simulation.runFor(ofSeconds(15));
+
+    subscribe(From.after(new Position(0, 0)), heard);
+
+    assertThat(heard).noneMatch(Event.Published.class::isInstance);
+    assertThat(nodes.history()).isEmpty();
+  }
+
+  /** D2433. The disks read and send the messages of one write in one piece. */
+  @Test
+  void editsCannotMakeOneWriteLargerThanAWriteMayBe() {
+    String large = "x".repeat(3 << 20);
+    keep(new TopicLimits(null, 1L << 30));
+    nodes.ask(null, it -> new Together(List.copyOf(Collections.nCopies(30, new Say("small", it)))));
+
+    long rejected =
+        LongStream.rangeClosed(1, 30)
+            .filter(
+                at -> nodes.ask(null, it -> new Replace(at, large, it)) instanceof Receipt.Rejected)
+            .findFirst()
+            .orElseThrow();
+
+    assertThat(rejected).isGreaterThan(6);
+    assertThat(nodes.replace(1, "short again")).isInstanceOf(Receipt.Accepted.class);
+    assertThat(nodes.ask(null, it -> new Replace(rejected, large, it)))
+        .isInstanceOf(Receipt.Accepted.class);
+  }
+
   /** D2433. */
   @Test
   void anEditCostsNoMoreForTheEditsOfItsNeighbours() {
@@ -262,6 +332,16 @@ class RevisionsTest {
 
   private void keep(TopicLimits limits) {
     assertThat(nodes.ask(null, it -> new Keep(limits, it))).isInstanceOf(Receipt.Accepted.class);
+  }
+
+  private void subscribe(From from, List<Event<String>> heard) {
+    Pid<Event<String>> ada =
+        TopicsNode.of(nodes.cluster.machine(0).node())
+            .processes()
+            .spawn((_, event) -> heard.add(event));
+    nodes.topic(0).subscribe(ada, from, event -> event);
+    nodes.simulation.runUntil(
+        ofSeconds(10), () -> heard.stream().anyMatch(Event.Live.class::isInstance));
   }
 
   private void restartAll() {

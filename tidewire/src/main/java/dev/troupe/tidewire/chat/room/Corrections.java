@@ -60,7 +60,8 @@ public record Corrections(
   private CompletableFuture<Step> prepare(
       @Nullable String user, Request.OfAPost request, Optional<Published<Post>> found) {
     if (!(found.orElse(null) instanceof Published<Post> post) || post.isNotice()) {
-      boolean isDeleted = found.filter(it -> Withdrawal.NONE.equals(it.revision())).isPresent();
+      boolean isDeleted = // An empty place with a key is that of an edit, whose post may stand.
+          found.filter(it -> Withdrawal.NONE.equals(it.revision()) && it.key() == null).isPresent();
       return isDeleted && request instanceof Request.Delete
           ? answer(new Notice.Done(request.tag()))
           : refusal(request, Refusal.NO_SUCH_POST);
