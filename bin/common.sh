@@ -49,6 +49,8 @@ is_built() {
 # build MODULE[,MODULE...]: builds them and what they use, unless they are built.
 build() (
   local module stale= skip=-Dmaven.test.skip sources=main
+  # A test sets this: the suite has built what it uses, and a build would take the jars from under the other tests.
+  [ -z "${TROUPE_NEVER_BUILD:-}" ] || return 0
   # The simulator and its scenarios lie among the tests of the modules that they check.
   if [ "$1" = verify ]; then skip=-DskipTests sources=; fi
   # Nodes are often started in several terminals at once, and only one may build.

@@ -1,0 +1,82 @@
+"""Cuts, and lost, full and damaged disks, beneath saved state and durable topics."""
+from rig.store import *
+FINDS = ['narrow-commit', 'saves-stay-narrow', 'short-volumes', 'silent-hole', 'full-disks-and-a-withdrawal']
+def posts(page): return [m[1] for m in page['all'] if m[3] in ('Post', 'Replaced')]
+def recover(r, at, others):
+    """Does what `status` asks for."""
+    for _ in range(6):
+        code, said = r.troupe('status', at=at)
+        if code == 0 and 'troupe recover' not in said: return
+        log(r.said(at)); log('recover exits with', r.troupe('recover', '--yes', at=at)[0]); each(lambda x: x.ready(15), others); time.sleep(3)
+    raise RuntimeError(said)
+def spoil(x, v):
+    """Flips one bit of a text wherever a volume has it. Returns how often."""
+    count = 0
+    for f in glob.glob(x.data + '/logs/volume-*'):
+        with open(f, 'r+b') as o:
+            for m in re.finditer(f'TEXT{v}END'.encode(), o.read()): o.seek(m.end() + 5); b = o.read(1)[0]; o.seek(m.end() + 5); o.write(bytes([b ^ 1])); count += 1
+    return count
+def in_volumes(x, v): return sp.run(f'grep -qF TEXT{v}END {x.data}/logs/volume-*', shell=True, stderr=sp.DEVNULL).returncode == 0
+def sealed_history(r, topics, each_has, size):
+    """Posts, and waits until the first of each topic is in three volumes."""
+    sent = {t: [next(r.ids) for _ in range(each_has)] for t in topics}; each(lambda t: [r.must('post', t, v, size=size) for v in sent[t]], topics); end = time.time() + 120
+    while not all(sum(in_volumes(x, sent[t][0]) for x in r.nodes) >= 3 for t in topics): assert time.time() < end; time.sleep(3)
+    time.sleep(3); return sent
+def narrow_commit(r, control):
+    """Two nodes are paused for 1.5 s while posts are accepted. Then a zone and one more node lose their disks. In the control one node is paused."""
+    ns = n1, n2, n3, n4, n5 = r.up(5); topics = [f't{i}' for i in range(60)]; sent = {t: [next(r.ids)] for t in topics}; each(lambda t: r.must('post', t, sent[t][0]), topics)
+    gone = [n1, n4, n2]; mine = [t for x in gone for t in x('Store.here').split(',') if t in sent]; paused = [n3] if control else [n3, n5]; time.sleep(2); late = []
+    def post(t):
+        while time.time() < until:
+            if r.ask('post', t, v := next(r.ids), at=n1).startswith('ok') and time.time() < until: sent[t].append(v); late.append(v)
+            time.sleep(.05)
+    for x in paused: x.p.send_signal(signal.SIGSTOP)
+    until = time.time() + 1.5; threads = [threading.Thread(target=post, args=[t], daemon=True) for t in mine]
+    for t in threads: t.start()
+    time.sleep(1.5)
+    for x in paused: x.p.send_signal(signal.SIGCONT)
+    for x in gone: x.p.kill()
+    each(Node.kill, gone); each(Node.wipe, gone); log(len(late), 'posts were accepted during the pause; zone a and n2 have lost their disks'); r.start(gone, secs=20); time.sleep(5)
+    recover(r, n3, gone)
+    pages = dict(zip(topics, each(lambda t: r.read('history', t, at=n3), topics, 30))); assert all(pages.values()), r.last_error
+    lost = [v for t in topics for v in sent[t] if v not in posts(pages[t])]; log(len(lost), 'accepted posts are gone, of which', len(set(lost) & set(late)), 'are from the pause'); return bool(lost)
+def saves_stay_narrow(r, control):
+    """Saves and posts are confirmed while zone b is cut off for a few seconds. Long after it is back, zone a and n3 lose their disks. The control has no cut."""
+    ns = n1, n2, n3, n4, n5 = r.up(5); ids = [f'c{i}' for i in range(60)]; gone = [n1, n4, n3]
+    def write(v): each(lambda c: (r.read('cell', c, v, at=n1) == v or 1 / 0, r.must('post', c, v, keyed=True, at=n1)), ids)
+    write(1); heal = (lambda: 0) if control else r.cut([n2, n5]); write(2); heal(); log('60 saves and 60 posts are confirmed, and zone b is back')
+    time.sleep(40); assert r.well(90, quiet=True); each(Node.kill, gone); each(Node.wipe, gone); log('zone a and n3 have lost their disks'); r.start(gone, secs=20); time.sleep(5); recover(r, n2, gone)
+    saves = collections.Counter(each(lambda c: r.read('cell', c, 0, at=n2), ids)); kept = collections.Counter(each(lambda c: str(posts(r.read('history', c, at=n2))), ids)); assert None not in saves
+    log('saved values:', dict(saves), 'posts:', dict(kept)); return saves[2] < len(ids)
+def short_volumes(r, control):
+    """One volume is a byte short on each of three disks, and all nodes restart. In the control that is so on two."""
+    ns = r.up(5); topics = [f't{i}' for i in range(60)]; sent = sealed_history(r, topics, 10, 2000); each(Node.term, ns)
+    for i, x in enumerate(ns[:2 if control else 3]):
+        f = sorted(glob.glob(x.data + '/logs/volume-*'))[i]; log(x.name, os.path.basename(f), 'loses its last byte of', os.path.getsize(f)); os.truncate(f, os.path.getsize(f) - 1)
+    assert r.start(ns); time.sleep(15); log('set aside on', [x.name for x in ns if glob.glob(x.data + '/*damaged*')]); said = r.said(); log(said)
+    recover(r, ns[3], ns); pages = dict(zip(topics, each(lambda t: r.read('history', t), topics, 30))); assert all(pages.values()), r.last_error
+    lost = [v for t in topics for v in sent[t] if v not in posts(pages[t])]
+    whole = b''.join(open(f, 'rb').read() for x in ns for f in glob.glob(x.data + '/*damaged*/volume-*') + glob.glob(x.data + '/*damaged*/journal-*'))
+    log(len(lost), 'of', 10 * len(topics), 'posts are gone, of which', sum(f'TEXT{v}END'.encode() in whole for v in lost), 'lie in the folders that were set aside'); return bool(lost)
+def silent_hole(r, control):
+    """One bit of a post changes on two disks, and later the third is replaced. In the control it changes on one."""
+    ns = r.up(5); sent = sealed_history(r, ['t'], 30, 10_000)['t']; v = sent[14]; homes = [x for x in ns if in_volumes(x, v)]; assert len(homes) == 3
+    for x in homes[:1 if control else 2]: assert spoil(x, v); log('one bit of post 15 changes on', x.name)
+    x = homes[2]; log(r.said()); x.kill(); x.wipe(); log(x.name, 'gets a new disk'); assert r.start([x]) and r.well(90, quiet=True); time.sleep(5)
+    page = r.read('history', 't'); missing = [i + 1 for i, v in enumerate(sent) if v not in posts(page)]
+    log('history lacks the posts', missing, 'and says lost:', page['lost'], 'expired:', page['expired'], '; the summary counts', r.read('summary', 't')[1]); r.errors(); said = r.said(); log(said)
+    return bool(missing) and 'All is well' in said
+def full_disks_and_a_withdrawal(r, control):
+    """Three of five disks fill up one after the other. Then a message of each topic is withdrawn. In the control all three fill at once."""
+    r.kind = Small; ns = r.up(5); topics = [f't{i}' for i in range(60)]; sent = {t: [] for t in topics}
+    def post(t): sent[t].append(v := next(r.ids)); r.must('post', t, v)
+    for _ in range(3): each(post, topics)
+    for x in ns[:3]:
+        if not control: each(post, topics); each(post, topics)
+        x.fill(); log(x.name, 'has only its reserve left'); time.sleep(3)
+    log('a post now gets', r.ask('post', 't0', 0)); assert all(posts(r.read('history', t)) == sent[t] for t in topics); log('all histories can be read')
+    def withdraw(offset): got = collections.Counter(re.sub(r'\d.*', '', a) for a in each(lambda t: r.ask('withdraw', t, offset=offset), topics)); log('withdrawals:', dict(got)); return got
+    withdraw(1); time.sleep(10); unread = [t for t, page in zip(topics, each(lambda t: r.read('history', t, secs=20), topics, 60)) if page is None]
+    log(len(unread), 'of', len(topics), 'histories cannot be read:', getattr(r, 'last_error', '')); withdraw(2); log(r.said())
+    for x in ns[:3]: x.free()
+    time.sleep(8); log('with room again,', sum(r.read('history', t, secs=10) is not None for t in topics), 'can be read'); return bool(unread)
