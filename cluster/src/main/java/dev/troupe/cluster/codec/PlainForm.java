@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A record is a map of its fields. Where the declared type leaves a choice, {@code @type} names
  * the class. What this version does not know is named by {@code #} and its hash, and what has no
- * other form is {@code {"@bytes": BASE64}}.
+ * other form is {@code {"@bytes": BASE64}}. Not thread-safe.
  */
 public final class PlainForm {
   private static final String TYPE = "@type";
@@ -41,6 +41,9 @@ public final class PlainForm {
 
   /** The simple names of several classes. */
   private final Set<String> shared = new HashSet<>();
+
+  /** Those of the value that is being replaced. */
+  private ForeignFields foreign = new ForeignFields();
 
   /** For the types that are registered by now. */
   public PlainForm(Codec codec) {
@@ -63,23 +66,45 @@ public final class PlainForm {
     }
   }
 
+  /** The same as {@link #parse(Object, Class, Bytes)} where nothing is stored. */
+  public Bytes parse(@Nullable Object plain, Class<?> type) {
+    return parse(plain, type, Bytes.EMPTY);
+  }
+
   /**
-   * The bytes that this version would store for a value. Nothing may be missing, or be unknown. If
-   * all of it is {@code @bytes}, those are taken unread.
+   * The bytes that this version would store for a value. Nothing may be missing. The fields of the
+   * {@code replaced} value that it does not know must come as {@link #show} gave them, and are
+   * kept. If all of it is {@code @bytes}, those are taken unread.
    *
    * @throws IllegalArgumentException naming the part that is wrong
    */
-  public Bytes parse(@Nullable Object plain, Class<?> type) {
+  public Bytes parse(@Nullable Object plain, Class<?> type, Bytes replaced) {
     String path = type.getSimpleName();
     if (plain instanceof Map<?, ?> map && map.keySet().equals(Set.of(BYTES))) {
       return (Bytes) scalar(map.get(BYTES), Bytes.class, path);
     }
+    foreign = foreignFieldsOf(replaced);
     try {
-      byte[] bytes = parse(plain, Declared.OPEN.resolve(type), path).encode().toArray();
-      return codec.encodeStored(codec.decodeStored(bytes, type));
+      Bytes given = parse(plain, Declared.OPEN.resolve(type), path).encode();
+      Bytes own = codec.encodeStored(codec.decodeStored(given.toArray(), type));
+      if (!foreign.leftOut().isEmpty()) {
+        throw wrong(
+            path,
+            "would erase the fields %s of another version. Keep them as they were shown, or clear the state first"
+                .formatted(foreign.leftOut().stream().map(PlainForm::unknown).toList()));
+      }
+      return codec.withUnknownPartsOf(List.of(given), own);
     } catch (DecodeException | InvalidMessageException refusal) {
       String cause = refusal.getCause() instanceof Throwable it ? ": " + it : "";
       throw new IllegalArgumentException(refusal.getMessage() + cause, refusal);
+    }
+  }
+
+  private ForeignFields foreignFieldsOf(Bytes stored) {
+    try {
+      return new ForeignFields(ValueTree.parse(stored.toArray()), codec.registry);
+    } catch (DecodeException _) {
+      return new ForeignFields(); // It is empty, or no value at all.
     }
   }
 
@@ -239,7 +264,8 @@ public final class PlainForm {
     List<String> names = format.tags().mapToObj(tag -> format.field(tag).name()).sorted().toList();
     if (!(plain instanceof Map<?, ?> given)
         || !given.keySet().containsAll(names)
-        || given.size() != names.size() + (given.containsKey(TYPE) ? 1 : 0)) {
+        || !given.keySet().stream()
+            .allMatch(key -> names.contains(key) || key.equals(TYPE) || isUnknown(key))) {
       throw wrong(path, "must be an object with exactly the fields " + names);
     }
     var fields = new TreeMap<Integer, ValueTree>();
@@ -247,6 +273,18 @@ public final class PlainForm {
       int tag = ValueKind.tag(name);
       Declared type = declared.resolve(format.field(tag).genericType());
       fields.put(tag, parse(given.get(name), type, path + "." + name));
+    }
+    for (Object key : given.keySet().stream().filter(PlainForm::isUnknown).toList()) {
+      int tag = Integer.parseInt(key.toString().substring(1), 16);
+      fields.putIfAbsent(
+          tag,
+          foreign
+              .take(tag, given.get(key), field -> show(field, Declared.OPEN))
+              .orElseThrow(
+                  () ->
+                      wrong(
+                          path + "." + key,
+                          "is another version's, and must stay as it is stored")));
     }
     format.addDefaultsTo(fields, true);
     return new Fields(named.id, fields);
@@ -318,6 +356,10 @@ public final class PlainForm {
   /** What {@link #parse} takes back as exactly these bytes. */
   public static Map<String, Object> raw(Bytes encoded) {
     return Map.of(BYTES, PlainScalars.show(encoded));
+  }
+
+  private static boolean isUnknown(Object key) {
+    return key.toString().matches("#[0-9a-f]{1,6}");
   }
 
   private static String unknown(int hash) {

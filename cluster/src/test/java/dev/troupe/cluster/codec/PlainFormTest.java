@@ -51,6 +51,9 @@ class PlainFormTest {
   record OldOrder(String count, Tier tier, boolean gift) {}
 
   @TypeName("order")
+  record NewOrder(int count, Tier tier, long credit, Box<List<Double>> extra, String note) {}
+
+  @TypeName("order")
   record Order(int count, Tier tier) {
     Order {
       if (count < 0) {
@@ -113,11 +116,31 @@ class PlainFormTest {
         .containsEntry("count", "three")
         .containsEntry("tier", "PAID")
         .containsValue(true);
-    assertThatThrownBy(() -> form.parse(shown, Order.class))
-        .hasMessageContaining("exactly the fields [count, tier]");
+    assertThatThrownBy(() -> form.parse(shown, Order.class, stored))
+        .hasMessageContaining("Order.count is not of the type Integer");
     assertThat(form.parse(Map.of("count", 3, "tier", "PAID"), Order.class))
         .isEqualTo(codec.encodeStored(new Order(3, Tier.PAID)));
     assertThat(form.parse(PlainForm.raw(stored), Order.class)).isEqualTo(stored);
+  }
+
+  /** D2566. */
+  @Test
+  void aMendKeepsTheFieldsOfAnotherVersionOrIsRefused() {
+    var newer = new Codec().register(NewOrder.class);
+    var extra = new Box<>(List.of(0.1, 1e-300));
+    Bytes stored = newer.encodeStored(new NewOrder(-1, Tier.PAID, 77, extra, ""));
+    var shown =
+        new HashMap<Object, Object>(
+            (Map<?, ?>) Objects.requireNonNull(form.show(stored, Order.class)));
+    shown.put("count", 3);
+
+    assertThat(newer.decodeStored(form.parse(shown, Order.class, stored).toArray(), NewOrder.class))
+        .isEqualTo(new NewOrder(3, Tier.PAID, 77, extra, ""));
+    assertThatThrownBy(() -> form.parse(Map.of("count", 3, "tier", "PAID"), Order.class, stored))
+        .hasMessageContaining("would erase the fields [#");
+    shown.replaceAll((_, value) -> value.equals(77L) ? 78 : value);
+    assertThatThrownBy(() -> form.parse(shown, Order.class, stored))
+        .hasMessageContaining("must stay as it is stored");
   }
 
   @Test
