@@ -15,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +38,25 @@ class FifthNodeTest {
 
     View view = nodes.getFirst().cluster().view().orElseThrow();
     assertThat(view.groups()).allMatch(group -> group.seats().size() >= Group.SEATS);
+  }
+
+  /** D2571. */
+  @Test
+  void soItHasUntilTheGroupsAreSpreadOverANewZone() {
+    nodes.inZones(2).init(folder, 5).names().forEach(this::start);
+    awaitAllIsWell(5);
+
+    start(nodes.inZones(3).initJoiner());
+    awaitAllIsWell(6);
+
+    View view = nodes.getFirst().cluster().view().orElseThrow();
+    assertThat(view.groups())
+        .allSatisfy(
+            group ->
+                assertThat(group.places())
+                    .contains("n5")
+                    .filteredOn(List.of("n0", "n2", "n4")::contains)
+                    .hasSize(2));
   }
 
   private void start(String name) {

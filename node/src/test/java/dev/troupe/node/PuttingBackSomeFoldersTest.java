@@ -103,9 +103,16 @@ class PuttingBackSomeFoldersTest {
 
     assertThat(status.warnings()).anyMatch(it -> it.startsWith("n0 has set aside a store"));
     try (Stream<Path> files = Files.list(store.getParent())) {
-      assertThat(files).anyMatch(it -> it.getFileName().toString().startsWith("state.stale-"));
+      Path stale =
+          files
+              .filter(it -> it.getFileName().toString().startsWith("state.stale-"))
+              .findAny()
+              .orElseThrow();
+      assertThat(lostWrites()).isEmpty();
+
+      Files.move(stale, folder.resolve("deleted")); // D2570.
     }
-    assertThat(lostWrites()).isEmpty();
+    assertThat(status().warnings()).noneMatch(it -> it.contains("has set aside a store"));
   }
 
   /** S10. No node runs that has heard of the newer stores. With three, the list stays. */

@@ -14,12 +14,19 @@ import dev.troupe.names.resource.NameRules;
 import dev.troupe.process.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,39 +118,62 @@ public final class StoredKind {
   }
 
   /**
-   * The next ids that have a saved state, or for topics a log. A whole list has each id that had
-   * one throughout, once. This blocks, and has one question open at a time.
+   * The next ids that have a saved state or a topic's log. A whole list has each id that had one
+   * throughout, once. This blocks, and has one question open at a time.
+   *
+   * @throws CompletionException if the disks are out of reach, or this node has no view yet
    */
   public Page page(Place after, int limit) {
+    if (logContext.protocol.shards() == 0) {
+      throw new CompletionException(new TimeoutException("The logs are not in use yet"));
+    }
     long began = System.nanoTime();
     var ids = new ArrayList<String>();
-    Bytes prefix = bytesOf(HeldLog.nameOf(kind, ""));
     Place place = after;
     while (place.shard() < logContext.protocol.shards()) {
       if (ids.size() >= limit || System.nanoTime() - began >= LONGEST_PAGE) {
         return new Page(ids, place);
       }
       int shard = place.shard();
-      var names =
-          new LogQuestion.Names(
-              prefix, bytesOf(HeldLog.nameOf(kind, place.id())), sort != Sort.TOPICS);
-      long asked = System.nanoTime();
-      Reads.Page page = this.<Reads.Page>ask(it -> reads().page(shard, names, it)).join();
-      LockSupport.parkNanos(Math.min(LONGEST_PAGE, RESTS * (System.nanoTime() - asked)));
-      place = page.through().map(it -> new Place(shard, idIn(it))).orElse(new Place(shard + 1, ""));
-      for (Reads.Listed listed : page.names()) {
+      Reads.Page saved = namesAfter(place, true);
+      // A kind that has become durable has a log only for the ids that were used since.
+      Reads.Page logs = sort == Sort.TOPICS ? namesAfter(place, false) : null;
+      var found = new TreeSet<>(namesIn(saved));
+      Set<Bytes> withLogs = logs == null ? Set.of() : namesIn(logs);
+      found.addAll(withLogs);
+      Optional<Bytes> through =
+          Stream.of(saved, logs == null ? saved : logs)
+              .flatMap(page -> page.through().stream())
+              .min(Comparator.naturalOrder());
+      place = through.map(it -> new Place(shard, idIn(it))).orElse(new Place(shard + 1, ""));
+      for (Bytes name : through.map(last -> found.headSet(last, true)).orElse(found)) {
         if (ids.size() >= limit) {
           return new Page(ids, new Place(shard, ids.getLast()));
         }
-        String id = idIn(listed.entry().name());
         // A seat that has missed a clear still has the state.
-        boolean isInDoubt = sort != Sort.TOPICS && page.disputed().contains(listed.entry().name());
-        if (!isInDoubt || read(id).join().state().length() > 0) {
-          ids.add(id);
+        boolean isInDoubt = !withLogs.contains(name) && saved.disputed().contains(name);
+        if (!isInDoubt || read(idIn(name)).join().state().length() > 0) {
+          ids.add(idIn(name));
         }
       }
     }
     return new Page(ids, null);
+  }
+
+  private Reads.Page namesAfter(Place place, boolean withState) {
+    var names =
+        new LogQuestion.Names(
+            bytesOf(HeldLog.nameOf(kind, "")),
+            bytesOf(HeldLog.nameOf(kind, place.id())),
+            withState);
+    long asked = System.nanoTime();
+    Reads.Page page = this.<Reads.Page>ask(it -> reads().page(place.shard(), names, it)).join();
+    LockSupport.parkNanos(Math.min(LONGEST_PAGE, RESTS * (System.nanoTime() - asked)));
+    return page;
+  }
+
+  private static Set<Bytes> namesIn(Reads.Page page) {
+    return page.names().stream().map(it -> it.entry().name()).collect(Collectors.toSet());
   }
 
   /** It is as new as the last save that was acknowledged before the call. */

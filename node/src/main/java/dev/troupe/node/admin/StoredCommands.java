@@ -60,7 +60,8 @@ record StoredCommands(InspectedNode subject, Function<AdminRequest, List<String>
     } catch (JacksonException garbage) {
       throw Refusal.invalid("The value is not JSON: " + garbage.getOriginalMessage());
     }
-    return replace(request, new PlainForm(kind.codec()).parse(plain, kind.type()));
+    Bytes present = Refusal.await(kind.read(idIn(request)), NodeTiming.WHERE_IS, LATE).state();
+    return replace(request, new PlainForm(kind.codec()).parse(plain, kind.type(), present));
   }
 
   /** Whatever comes of the write, it may have fenced the holder off, so that loads it again. */
@@ -113,7 +114,7 @@ record StoredCommands(InspectedNode subject, Function<AdminRequest, List<String>
       }
       return fromTheDisks(() -> Reexported.ofAll(export, kind, from));
     }
-    long after = request.optional("after").map(it -> Position.parse(it).offset()).orElse(0L);
+    Position after = request.optional("after").map(Position::parse).orElse(null);
     return fromTheDisks(() -> Reexported.ofOne(export, kind, idIn(request), after, from));
   }
 

@@ -96,6 +96,7 @@ final class Target {
       String method, String command, Map<String, String> arguments, Duration timeout, byte[] body) {
     String authorization = "Bearer " + token().reveal();
     URI base = url();
+    boolean mayHaveArrived = false;
     try {
       var uri = base.resolve("api/" + command + "?" + query(arguments));
       var connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
@@ -104,15 +105,21 @@ final class Target {
       connection.setInstanceFollowRedirects(false);
       connection.setConnectTimeout((int) TO_CONNECT.toMillis());
       connection.setReadTimeout((int) timeout.toMillis());
-      if (body.length > 0) {
+      if (method.equals("POST")) {
         connection.setDoOutput(true);
         connection.setFixedLengthStreamingMode(body.length); // So it is never sent twice.
         connection.getOutputStream().write(body);
+        mayHaveArrived = true;
       }
       return read(connection);
     } catch (IOException failure) {
       throw new UncheckedIOException(
-          "No node answers at %s: %s".formatted(base, failure.getMessage()), failure);
+          "No node answers at %s: %s%s"
+              .formatted(
+                  base,
+                  failure.getMessage(),
+                  mayHaveArrived ? ". The order may or may not have been carried out" : ""),
+          failure);
     }
   }
 

@@ -21,12 +21,14 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Judges a cluster by its view, and by what those of its nodes say that answer. */
 public final class ClusterSurvey {
   private static final Duration RENEW_WITHIN = Duration.ofDays(30);
+  private static final int SEATS_IN_A_ZONE = Group.SEATS / 2;
   private static final View NO_VIEW = new View(0, Map.of(), Set.of(), List.of());
 
   private final String self;
@@ -260,6 +262,12 @@ public final class ClusterSurvey {
     if (shortOfSeats > 0) {
       problems.add(shortOfSeats + " shards are still gaining seats, and bear only one failure");
     }
+    int crowded = crowdedInZones();
+    if (crowded > 0) {
+      problems.add(
+          crowded
+              + " shards are still being spread over the zones, and may not bear the loss of one");
+    }
     if (view.logs().since() > 0
         && view.logs().needThreeDisks()
         && view.members().size() <= Group.HOMES) {
@@ -284,13 +292,37 @@ public final class ClusterSurvey {
    * itself.
    */
   private int shortOfSeats() {
-    long staying =
-        view.members().keySet().stream()
-            .filter(answers::containsKey)
-            .filter(name -> !view.leaving().contains(name) && !view.declared().contains(name))
-            .filter(name -> !view.unconfirmed().containsKey(name))
-            .count();
-    return staying < Group.SEATS ? 0 : count(group -> group.places().size() < Group.SEATS);
+    return staying().count() < Group.SEATS
+        ? 0
+        : count(group -> group.places().size() < Group.SEATS);
+  }
+
+  /** Likewise, the groups that the members' zones would allow to be spread better. */
+  private int crowdedInZones() {
+    Collection<Long> zones = sizesOfZones(staying());
+    boolean maySpreadSeats =
+        zones.stream().mapToLong(size -> Math.min(size, SEATS_IN_A_ZONE)).sum() >= Group.SEATS;
+    int zonesOfHomes = Math.min(Group.HOMES, zones.size());
+    return count(
+        group ->
+            sizesOfZones(group.homes().stream()).size() < zonesOfHomes
+                || (maySpreadSeats
+                    && sizesOfZones(group.places().stream()).stream()
+                        .anyMatch(size -> size > SEATS_IN_A_ZONE)));
+  }
+
+  private Collection<Long> sizesOfZones(Stream<String> names) {
+    return names
+        .flatMap(name -> Stream.ofNullable(view.members().get(name)))
+        .collect(Collectors.groupingBy(Member::zone, Collectors.counting()))
+        .values();
+  }
+
+  private Stream<String> staying() {
+    return view.members().keySet().stream()
+        .filter(answers::containsKey)
+        .filter(name -> !view.leaving().contains(name) && !view.declared().contains(name))
+        .filter(name -> !view.unconfirmed().containsKey(name));
   }
 
   /** A commit is on any quorum of seats, and one that has yet to merge may have an old disk. */

@@ -2,6 +2,7 @@ package dev.troupe.node.inspect;
 
 import dev.troupe.log.runtime.StoredKind;
 import dev.troupe.log.runtime.StoredKind.Place;
+import dev.troupe.topics.Position;
 import dev.troupe.topics.runtime.Reexport;
 import java.time.Duration;
 import java.util.List;
@@ -19,10 +20,15 @@ public record Reexported(long messages, Map<String, String> failed, @Nullable St
   private static final Duration STEP = Duration.ofSeconds(20);
   private static final int TOPICS_A_STEP = 128;
 
-  /** For one topic, above an offset unless it goes on {@code from} a step. */
+  /** For one topic, after a position unless it goes on {@code from} a step. */
   public static Reexported ofOne(
-      Reexport export, StoredKind kind, String id, long after, @Nullable String from) {
-    return of(export.run(List.of(id), from == null ? after : offsetIn(from), STEP), kind, null);
+      Reexport export,
+      StoredKind kind,
+      String id,
+      @Nullable Position after,
+      @Nullable String from) {
+    long offset = from != null ? offsetIn(from) : after != null ? export.offsetOf(id, after) : 0;
+    return of(export.run(List.of(id), offset, STEP), kind, null);
   }
 
   /** For all topics of the kind. */

@@ -8,6 +8,7 @@ import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.health.Ailment;
 import dev.troupe.node.stall.Spool;
 import dev.troupe.state.StateMetrics;
+import dev.troupe.state.service.StateService;
 import dev.troupe.topics.owner.StuckExport;
 import java.time.Instant;
 import java.util.List;
@@ -37,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * @param longestStuck the first few of those, in words
  * @param diskHealthy whether it can store shared state, saved state and the view
  * @param diskInDoubt whether a crash or damage may have cost it a write that no home has
- * @param staleStore whether this start has set aside a store from before the horizon
+ * @param staleStore whether this start has set aside a store from before the horizon, which is
+ *     still there
  * @param givenUp its kept processes that are down after too many restarts, by kind
  * @param frozen its queues and event loops that have run nothing for seconds
  * @param logBlocked whether the reader of its console has stopped
@@ -119,7 +121,8 @@ public record Vitals(
         stuck.stream().limit(EXPORTS_NAMED).map(Vitals::inWords).toList(),
         state.diskHealthy() && !membership.diskFailing() && !log.diskFailing(),
         !subject.state().vouchesForDisk(),
-        subject.state().hasStaleStore(),
+        subject.state().hasStaleStore()
+            && StateService.keepsStale(subject.dataFolder().resolve("state")),
         subject.names().givenUp(),
         subject.certificateExpiry().get().orElse(null),
         subject.frozen(),

@@ -13,6 +13,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.suite.Cores;
 import dev.troupe.topics.Durability;
 import dev.troupe.topics.Event;
+import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Topics;
 import java.io.IOException;
@@ -160,6 +161,11 @@ class StoredDataTest {
     ARCHIVE.clear();
     operator.run("export", "room/r1", "--after", receipts.get(52).position().toString());
     assertThat(ARCHIVE.values()).containsExactlyInAnyOrder("55 x", "58 x");
+
+    ARCHIVE.clear(); // D2569. As if a restore had lost that position's epoch.
+    Position last = receipts.get(52).position();
+    operator.run("export", "room/r1", "--after", new Position(~last.epoch(), last.offset()) + "");
+    assertThat(ARCHIVE).hasSize(20);
 
     ARCHIVE.clear();
     refused = "4 x";

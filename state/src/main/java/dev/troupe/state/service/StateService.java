@@ -108,6 +108,11 @@ public final class StateService implements AutoCloseable {
     RocksLibrary.checkUsable(folder);
   }
 
+  /** See {@link RocksStorage#keepsStale}. */
+  public static boolean keepsStale(Path folder) {
+    return new RocksStorage(folder).keepsStale();
+  }
+
   /** See {@link RocksStorage#progressOf}. */
   public static long progressOf(Path folder) {
     return RocksStorage.progressOf(folder);

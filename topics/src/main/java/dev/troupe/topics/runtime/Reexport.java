@@ -99,6 +99,25 @@ public final class Reexport {
     return new Outcome(messages, failed, null, 0);
   }
 
+  /**
+   * Up to which offset a reader at this position has what the topic has now. A restore may have
+   * lost the position or its whole epoch, and given its offset again.
+   */
+  public long offsetOf(String id, Position position) {
+    for (Listed log : source.disks().logs().find(List.of(id)).join()) {
+      if (tipOf(log).join().orElse(null) instanceof Tip tip) {
+        long end =
+            tip.epoch() == position.epoch() ? tip.last() : tip.endOf(position.epoch()).orElse(0);
+        return Math.min(end, position.offset());
+      }
+    }
+    return 0;
+  }
+
+  private CompletableFuture<Optional<Tip>> tipOf(Listed log) {
+    return source.disks().tipOf(log, () -> source.heads().apply(log.id()));
+  }
+
   /** Drops the topics that are done, and returns whether any is left. */
   private boolean findTips() {
     List<String> ids =
@@ -106,7 +125,7 @@ public final class Reexport {
     if (!ids.isEmpty()) {
       var tips = new LinkedHashMap<String, CompletableFuture<Optional<Tip>>>();
       for (Listed log : source.disks().logs().find(ids).join()) {
-        tips.put(log.id(), source.disks().tipOf(log, () -> source.heads().apply(log.id())));
+        tips.put(log.id(), tipOf(log));
       }
       tips.forEach((id, tip) -> Objects.requireNonNull(open.get(id)).tip = tip.join().orElse(null));
       open.values().removeIf(it -> it.tip == null || it.tip.last() <= it.after);
