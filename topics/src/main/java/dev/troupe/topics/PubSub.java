@@ -12,6 +12,9 @@ public interface PubSub {
   /** This node's door for requests from outside, whether or not they lead to a topic. */
   AdmissionControl admission();
 
+  /** How far this node is behind with its subscribers. */
+  Lateness lateness();
+
   /**
    * Declares a kind of topic to which anybody may publish, and offers this node as a place to keep
    * them. Call it once on each node that should use them.

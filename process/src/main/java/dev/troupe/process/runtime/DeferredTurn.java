@@ -20,6 +20,11 @@ record DeferredTurn(Mailbox<?> owner, Priority priority, int rank) implements Ta
   }
 
   @Override
+  public int owedSince() {
+    return owner.owedSinceIfDozing();
+  }
+
+  @Override
   public Class<?> kind() {
     return owner.kind();
   }

@@ -3,6 +3,7 @@ package dev.troupe.process.runtime;
 import dev.troupe.process.message.Traced;
 import dev.troupe.process.schedule.Task;
 import dev.troupe.process.schedule.TaskThread;
+import dev.troupe.process.schedule.WorkDate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,13 @@ final class DirectTurn implements Task {
   @Override
   public Object owner() {
     return receiver;
+  }
+
+  @Override
+  public int owedSince() {
+    return entry instanceof MailboxEntry first
+        ? WorkDate.older(first.date, receiver.owedSince())
+        : WorkDate.NONE;
   }
 
   @Override

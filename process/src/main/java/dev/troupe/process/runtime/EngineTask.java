@@ -1,11 +1,13 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.WorkClass;
+import dev.troupe.process.schedule.Dated;
 import dev.troupe.process.schedule.Priority;
 import dev.troupe.process.schedule.Rank;
 import dev.troupe.process.schedule.Task;
 import dev.troupe.process.schedule.TaskScheduler;
 import dev.troupe.process.schedule.TaskThread;
+import dev.troupe.process.schedule.WorkDate;
 
 /** A task outside any process, with the queue that it waits in and the rank that it runs with. */
 record EngineTask(Runnable body, Priority priority, int rank) implements Task {
@@ -26,6 +28,11 @@ record EngineTask(Runnable body, Priority priority, int rank) implements Task {
     } else {
       scheduler.submit(this, priority);
     }
+  }
+
+  @Override
+  public int owedSince() {
+    return body instanceof Dated dated ? dated.owedSince() : WorkDate.NONE;
   }
 
   @Override

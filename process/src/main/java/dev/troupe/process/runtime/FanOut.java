@@ -1,6 +1,9 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.schedule.Priority;
+import dev.troupe.process.schedule.Task;
+import dev.troupe.process.schedule.TaskThread;
+import dev.troupe.process.schedule.WorkDate;
 import dev.troupe.process.spi.AnyPid;
 import dev.troupe.process.spi.DeliveryEngine;
 import dev.troupe.process.spi.HandlerShortcut;
@@ -24,6 +27,22 @@ public final class FanOut<M> {
 
   private static final int BATCH = 32;
 
+  private record Waking(List<Mailbox<?>> dozing) implements Task {
+    @Override
+    public void run(TaskThread worker) {
+      dozing.forEach(Mailbox::wakeFromFanOut);
+    }
+
+    @Override
+    public int owedSince() {
+      int date = WorkDate.NONE;
+      for (Mailbox<?> mailbox : dozing) {
+        date = WorkDate.older(date, mailbox.owedSinceIfDozing());
+      }
+      return date;
+    }
+  }
+
   private final EngineCore engine;
   private final M message;
   private final int bytes;
@@ -35,10 +54,14 @@ public final class FanOut<M> {
 
   /** For a message that has been checked, and whose estimated size is {@code bytes}. */
   public FanOut(DeliveryEngine engine, M message, int bytes) {
+    this(engine, message, bytes, MailboxEntry.message(message, bytes));
+  }
+
+  private FanOut(DeliveryEngine engine, M message, int bytes, MailboxEntry shared) {
     this.engine = EngineCore.of(engine);
     this.message = message;
     this.bytes = bytes;
-    this.shared = MailboxEntry.message(message, bytes);
+    this.shared = shared;
   }
 
   /**
@@ -48,10 +71,13 @@ public final class FanOut<M> {
    *
    * @param source weighs about {@code bytes}, and counts once against the node's budget
    * @param make may be a {@link HandlerShortcut} too, which is then tried for those who are lent
+   * @param date the {@link WorkDate} since which the receivers are owed it
    */
   public static FanOut<Object> lazy(
-      DeliveryEngine engine, Object source, Supplier<?> make, int bytes) {
-    var fanOut = new FanOut<Object>(engine, new LazyMessage(source, make), bytes);
+      DeliveryEngine engine, Object source, Supplier<?> make, int bytes, int date) {
+    var message = new LazyMessage(source, make);
+    var fanOut =
+        new FanOut<Object>(engine, message, bytes, MailboxEntry.message(message, bytes, date));
     if (make instanceof HandlerShortcut shortcut && engine.observer() == null) {
       fanOut.shortcut = shortcut; // An observer must see each message handled.
     }
@@ -68,7 +94,7 @@ public final class FanOut<M> {
     } else if (count > 1) {
       deliver(mailbox, mailbox, 0);
     } else if (!mailbox.handOver(shared)) {
-      mailbox.deliver(message, bytes);
+      mailbox.deliver(shared.copy());
     }
   }
 
@@ -108,13 +134,13 @@ public final class FanOut<M> {
     List<Mailbox<?>> batch = dozing;
     if (batch != null) {
       dozing = null;
-      engine.scheduler.submit(_ -> batch.forEach(Mailbox::wakeFromFanOut), Priority.FAN_OUT);
+      engine.scheduler.submit(new Waking(batch), Priority.FAN_OUT);
     }
   }
 
   private void deliver(Mailbox<M> mailbox, Object rowsOrProcess, int row) {
     if (!(engine.budget.allowsPassOf(shared.bytes) && mailbox.claimFor(shared))) {
-      mailbox.deliver(message, bytes);
+      mailbox.deliver(shared.copy());
       return;
     }
     pass = pass != null ? pass : new Pass(engine, shared, shortcut);

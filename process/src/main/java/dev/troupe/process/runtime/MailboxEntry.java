@@ -7,6 +7,8 @@ import dev.troupe.process.message.Messages;
 import dev.troupe.process.message.Trace;
 import dev.troupe.process.message.Traced;
 import dev.troupe.process.schedule.Rank;
+import dev.troupe.process.schedule.TaskThread;
+import dev.troupe.process.schedule.WorkDate;
 import dev.troupe.process.spi.MailboxTask;
 import dev.troupe.process.spi.TrackedMessage;
 import org.jspecify.annotations.Nullable;
@@ -28,17 +30,35 @@ final class MailboxEntry {
   /** Whether it is counted among the {@link UnreadExits}. */
   boolean isBudgetedExit;
 
+  /** Its {@link WorkDate}. Once it is collected, the oldest of it and those collected behind it. */
+  int date;
+
   @Nullable MailboxEntry next;
 
-  private MailboxEntry(Object content, int bytes, int rank) {
+  private MailboxEntry(Object content, int bytes, int rank, int date) {
+    this.date = rank < Rank.RECOVERY ? date : WorkDate.NONE;
     this.rank = (byte) rank;
     this.content = content;
     this.bytes = bytes;
   }
 
+  /** A forwarder passes on the date of the message in hand, unless it has held that up itself. */
   static MailboxEntry message(Object message, int bytes) {
-    int weight = Math.min(bytes, Integer.MAX_VALUE - OVERHEAD_BYTES) + OVERHEAD_BYTES;
-    return new MailboxEntry(message, weight, Rank.next());
+    TaskThread worker = TaskThread.current();
+    if (worker == null) {
+      return message(message, bytes, WorkDate.NONE);
+    }
+    int date =
+        worker.date() == WorkDate.NONE || worker.hasTakenLong() ? WorkDate.NONE : worker.date();
+    return new MailboxEntry(message, withOverhead(bytes), Rank.after(worker.rank()), date);
+  }
+
+  static MailboxEntry message(Object message, int bytes, int date) {
+    return new MailboxEntry(message, withOverhead(bytes), Rank.next(), date);
+  }
+
+  private static int withOverhead(int bytes) {
+    return Math.min(bytes, Integer.MAX_VALUE - OVERHEAD_BYTES) + OVERHEAD_BYTES;
   }
 
   /** A {@link dev.troupe.process.Signal}, a {@link ProcessTimer} or a {@link MailboxTask}. */
@@ -49,7 +69,7 @@ final class MailboxEntry {
           case ProcessTimer _ -> Rank.LIVE;
           default -> Rank.next();
         };
-    return new MailboxEntry(notice, 0, rank);
+    return new MailboxEntry(notice, 0, rank, WorkDate.NONE);
   }
 
   /** What it adds to the node's budget, if it counts at all. */
@@ -61,7 +81,7 @@ final class MailboxEntry {
 
   /** The same, in no mailbox. */
   MailboxEntry copy() {
-    return new MailboxEntry(content, bytes, rank);
+    return new MailboxEntry(content, bytes, rank, date);
   }
 
   /** Whether this is the signal of a monitor, or the tick of a timer, that has been cancelled. */

@@ -53,6 +53,11 @@ final class Pass implements Task {
     return isFull();
   }
 
+  @Override
+  public int owedSince() {
+    return entry.date;
+  }
+
   boolean isFull() {
     return size == MOST;
   }

@@ -3,6 +3,7 @@ package dev.troupe.process.schedule;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,10 @@ final class DeferredTasks {
 
   boolean isEmpty() {
     return signals.isEmpty() && recovery.isEmpty();
+  }
+
+  void forEachSignal(Consumer<Task> action) {
+    signals.tasks.forEach(action);
   }
 
   /** Whether so many wait that the node is in a recovery, and short of CPU. */

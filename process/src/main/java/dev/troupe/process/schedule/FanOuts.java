@@ -2,6 +2,7 @@ package dev.troupe.process.schedule;
 
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,11 @@ final class FanOuts {
 
   boolean isEmpty() {
     return batches.isEmpty() && turns.isEmpty();
+  }
+
+  void forEach(Consumer<Task> action) {
+    batches.forEach(action);
+    turns.forEach(action);
   }
 
   void addBatch(Task batch) {

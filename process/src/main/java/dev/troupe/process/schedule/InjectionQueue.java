@@ -4,6 +4,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,15 @@ final class InjectionQueue {
     do {
       entry.next = newest.get();
     } while (!newest.compareAndSet(entry.next, entry));
+  }
+
+  /** From any thread. It may miss some while they are being sorted. */
+  void forEach(Consumer<Task> action) {
+    begun.forEach(action);
+    for (Entry entry = newest.get(); entry != null; entry = entry.next) {
+      action.accept(entry.task);
+    }
+    sorted.forEach(action);
   }
 
   /** For the rest of a task that has had its wait. */

@@ -2,6 +2,7 @@ package dev.troupe.process.schedule;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,17 @@ final class RunQueue {
       Task task = slots[(int) first & (slots.length - 1)];
       if (HEAD.compareAndSet(this, first, first + 1)) {
         return task;
+      }
+    }
+  }
+
+  /** From any thread. It may miss a task that is being added, or show one that is being taken. */
+  void forEach(Consumer<Task> action) {
+    long end = tail;
+    Task[] slots = ring;
+    for (long i = head; i < end; i = Math.max(i + 1, head)) {
+      if (slots[(int) i & (slots.length - 1)] instanceof Task task) {
+        action.accept(task);
       }
     }
   }

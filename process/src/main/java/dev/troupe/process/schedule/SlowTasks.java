@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,6 +129,10 @@ final class SlowTasks {
     lane.tasks.addLast(new Entry(task, System.nanoTime()));
     lineUp(lane);
     startMore();
+  }
+
+  void forEach(Consumer<Task> action) {
+    lanes.values().forEach(lane -> lane.tasks.forEach(entry -> action.accept(entry.task())));
   }
 
   /** One of the threads has got a carrier. */

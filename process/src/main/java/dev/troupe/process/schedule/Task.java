@@ -21,6 +21,14 @@ public interface Task {
     return Void.class;
   }
 
+  /**
+   * The {@link WorkDate} of the oldest work that waits for this task. Any thread may ask while the
+   * task is queued, and may get an old value.
+   */
+  default int owedSince() {
+    return WorkDate.NONE;
+  }
+
   /** Whether it does as much as dozens of usual tasks, so that a few make a long queue. */
   default boolean isWorthAWakeUp() {
     return false;

@@ -23,6 +23,7 @@ public abstract class TaskThread {
   private @Nullable Object callbacksNote;
 
   private int rank;
+  private int date;
 
   /** For a {@link TaskScheduler}. */
   protected TaskThread() {}
@@ -80,6 +81,26 @@ public abstract class TaskThread {
   /** For the thread itself. */
   public final void setRank(int rank) {
     this.rank = rank;
+  }
+
+  /** The {@link WorkDate} that it passes on to what it sends. Each task begins with none. */
+  public final int date() {
+    return date;
+  }
+
+  /** For the thread itself. */
+  public final void setDate(int date) {
+    this.date = date;
+  }
+
+  /** Whether the task in hand has blocked or taken long. For the thread itself. */
+  public boolean hasTakenLong() {
+    return false;
+  }
+
+  /** When the task in hand began, by {@link #nanoTime}. For the thread itself. */
+  public long taskBeganAt() {
+    return nanoTime();
   }
 
   /**

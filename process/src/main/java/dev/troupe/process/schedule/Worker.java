@@ -42,6 +42,7 @@ public final class Worker extends TaskThread {
   private volatile boolean done;
   private @Nullable Task task;
   private int number;
+  private long taskBeganAt;
 
   /** Whether it is serving the {@link SharedLoops}. That counts as a step, like a task. */
   private volatile boolean inRound;
@@ -145,6 +146,16 @@ public final class Worker extends TaskThread {
   @Override
   public long nanoTime() {
     return System.nanoTime();
+  }
+
+  @Override
+  public boolean hasTakenLong() {
+    return step == DETACHED;
+  }
+
+  @Override
+  public long taskBeganAt() {
+    return taskBeganAt;
   }
 
   @Override
@@ -428,6 +439,7 @@ public final class Worker extends TaskThread {
         scheduler.slowTasks.add(next);
       } else {
         task = next;
+        taskBeganAt = now;
         STEP.setRelease(this, step + 1);
         run(next);
         long inside = step;
@@ -458,6 +470,7 @@ public final class Worker extends TaskThread {
     scheduler.onProgress();
     scheduler.slowTasks.onRunning();
     long start = System.nanoTime();
+    taskBeganAt = start;
     Class<?> kind = only.kind();
     carrier = BusyCarriers.carrierOfCaller();
     long cpuAtStart = carrier == 0 ? 0 : LinuxThreads.cpuNanosOf(carrier);

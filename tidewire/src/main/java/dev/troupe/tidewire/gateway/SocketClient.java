@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * signs in again with its positions.
  */
 final class SocketClient implements Client {
+  private static final Frame LAPSED =
+      Frame.of(Frame.TEXT, Outbound.interrupted(Reason.TIMEOUT).toBytes());
+
   private final String user;
   private final Service service;
   private final Outbox outbox;
@@ -117,6 +120,12 @@ final class SocketClient implements Client {
   @Override
   public void challenge() {
     outbox.challenge();
+  }
+
+  @Override
+  public boolean onLapsed() {
+    outbox.sendAtOnce(LAPSED);
+    return true;
   }
 
   @Override

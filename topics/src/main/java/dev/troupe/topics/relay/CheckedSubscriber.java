@@ -121,10 +121,12 @@ final class CheckedSubscriber extends RelaySubscriber implements PageWaiter {
     cursor.keepDeadline(() -> relay().kind.afterPatience(silentMillis, this::onDeadline));
   }
 
-  private void onDeadline() {
+  private void onDeadline(int date) {
     Relay relay = relay();
     relay.execute(
-        () -> onDelayed(new Update.Delayed<>(relay.id), new RelayDelivery(relay.kind.engine)));
+        date,
+        () ->
+            onDelayed(new Update.Delayed<>(relay.id), new RelayDelivery(relay.kind.engine, date)));
   }
 
   private void fetchIfBehind(long silentMillis) {

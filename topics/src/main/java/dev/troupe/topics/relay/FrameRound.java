@@ -1,6 +1,8 @@
 package dev.troupe.topics.relay;
 
 import dev.troupe.process.WorkClass;
+import dev.troupe.process.schedule.Dated;
+import dev.troupe.process.schedule.WorkDate;
 import dev.troupe.process.spi.TaskEngine;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * names the next. So the round first reads one link of all the chains at a time, and the misses of
  * different topics overlap.
  */
-final class FrameRound {
+final class FrameRound implements Dated {
   private final TaskEngine engine;
   private final @Nullable Relay[] relays;
   private final SerialExecutor.@Nullable Step[] steps;
@@ -42,11 +44,23 @@ final class FrameRound {
   /** Has a worker run the steps that are left. */
   void start() {
     if (next < size) {
-      engine.execute(WorkClass.LIVE, this::run);
+      engine.execute(WorkClass.LIVE, this);
     }
   }
 
-  private void run() {
+  @Override
+  public int owedSince() {
+    int date = WorkDate.NONE;
+    for (int index = next; index < size; index++) {
+      if (relays[index] instanceof Relay relay) {
+        date = WorkDate.older(date, relay.owedSince(steps[index]));
+      }
+    }
+    return date;
+  }
+
+  @Override
+  public void run() {
     for (int depth = 0; depth < Relay.DEPTHS; depth++) {
       for (int index = next; index < size; index++) {
         read += Objects.requireNonNull(relays[index]).readAhead(depth);

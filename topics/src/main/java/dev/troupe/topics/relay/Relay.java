@@ -3,6 +3,7 @@ package dev.troupe.topics.relay;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.WorkClass;
+import dev.troupe.process.schedule.WorkDate;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update;
@@ -223,10 +224,10 @@ final class Relay extends Upstream {
    *
    * @param round if not null, the caller never hands the frame out itself
    */
-  void onFrame(long number, TopicEntry entry, @Nullable FrameRound round) {
+  void onFrame(long number, TopicEntry entry, int date, @Nullable FrameRound round) {
     long cost = isIdle() ? 0 : COST_OF_A_FRAME + size + entry.weight() / BYTES_A_DELIVERY;
     boolean full = cost > 0 && QUEUED.addAndGet(this, cost) > MOST_QUEUED;
-    var step = new FrameStep(number, entry, cost);
+    var step = new FrameStep(number, entry, cost, date);
     if (round == null) {
       execute(step);
     } else if (enqueue(step)) {
@@ -334,9 +335,15 @@ final class Relay extends Upstream {
 
   private void onHead(TopicMessage.Head message) {
     Position head = message.position();
-    boolean news = headIsOwed || head.epoch() != epoch || head.offset() != offset;
+    boolean hasMoved = head.epoch() != epoch || head.offset() != offset;
+    boolean news = headIsOwed || hasMoved;
     long silentFor = silentFor();
-    WorkClass workClass = onAttached();
+    // Readers that have missed messages, and believe that they are live, cannot wait for a
+    // recovery.
+    int date = hasMoved && suspension() == null ? dateOfSilence() : WorkDate.NONE;
+    WorkClass usual = onAttached();
+    WorkClass workClass =
+        date != WorkDate.NONE && usual != WorkClass.LIVE ? WorkClass.SIGNAL : usual;
     headIsOwed = false;
     epoch = head.epoch();
     offset = head.offset();
@@ -351,7 +358,12 @@ final class Relay extends Upstream {
     if (news && size > 0) {
       Update.Head<Object> update = head(silentFor);
       workClass.run(
-          () -> inSlices(subscriberList(), (each, delivery) -> each.onHead(update, delivery)));
+          () ->
+              inSlices(
+                  subscriberList(),
+                  SLICE,
+                  date,
+                  (each, delivery) -> each.onHead(update, delivery)));
     }
     sendFetch();
   }
@@ -409,7 +421,10 @@ final class Relay extends Upstream {
         .run(
             () ->
                 inSlices(
-                    group.waiters, slice, (waiter, delivery) -> waiter.onPage(page, delivery)));
+                    group.waiters,
+                    slice,
+                    WorkDate.NONE,
+                    (waiter, delivery) -> waiter.onPage(page, delivery)));
   }
 
   private void sendFetch() {
@@ -513,15 +528,15 @@ final class Relay extends Upstream {
 
   /** Acts on each of a list, before any other step runs. */
   private <T> void inSlices(List<T> all, BiConsumer<T, RelayDelivery> action) {
-    inSlices(all, SLICE, action);
+    inSlices(all, SLICE, dateOfStep(), action);
   }
 
-  private <T> void inSlices(List<T> all, int slice, BiConsumer<T, RelayDelivery> action) {
-    var delivery = new RelayDelivery(kind.engine);
+  private <T> void inSlices(List<T> all, int slice, int date, BiConsumer<T, RelayDelivery> action) {
+    var delivery = new RelayDelivery(kind.engine, date);
     Iterator<T> rest = all.iterator();
     boolean isLive = WorkClass.current() == WorkClass.LIVE;
     var step =
-        new Step() {
+        new Step(date) {
           @Override
           boolean run() {
             for (int count = 0; count < slice && rest.hasNext(); count++) {
@@ -546,13 +561,15 @@ final class Relay extends Upstream {
     private final long number;
     private final TopicEntry entry;
     private final long cost;
-    private final RelayDelivery delivery = new RelayDelivery(kind.engine);
+    private final RelayDelivery delivery;
     private int done;
 
     @SuppressWarnings("UnusedVariable") // It keeps the reads from being compiled away.
     private int read;
 
-    FrameStep(long number, TopicEntry entry, long cost) {
+    FrameStep(long number, TopicEntry entry, long cost, int date) {
+      super(date);
+      delivery = new RelayDelivery(kind.engine, date);
       this.number = number;
       this.entry = entry;
       this.cost = cost;

@@ -1,6 +1,7 @@
 package dev.troupe.topics.relay;
 
 import dev.troupe.process.runtime.FanOut;
+import dev.troupe.process.schedule.WorkDate;
 import dev.troupe.process.spi.AnyPid;
 import dev.troupe.process.spi.DeliveryEngine;
 import dev.troupe.topics.Event;
@@ -20,12 +21,19 @@ final class RelayDelivery {
   static final int NOTICE_BYTES = 128;
 
   private final DeliveryEngine engine;
+  private final int date;
   private @Nullable Object source;
   private @Nullable Object toMessage;
   private @Nullable Class<?> opener;
   private @Nullable FanOut<Object> fanOut;
 
   RelayDelivery(DeliveryEngine engine) {
+    this(engine, WorkDate.NONE);
+  }
+
+  /** For what the receivers have been owed since that {@link WorkDate}. */
+  RelayDelivery(DeliveryEngine engine, int date) {
+    this.date = date;
     this.engine = engine;
   }
 
@@ -41,7 +49,7 @@ final class RelayDelivery {
       Supplier<T> open,
       Function<T, ?> toMessage) {
     if (turnTo(source, toMessage, open.getClass()) || fanOut == null) {
-      fanOut = FanOut.lazy(engine, source, () -> toMessage.apply(open.get()), bytes);
+      fanOut = FanOut.lazy(engine, source, () -> toMessage.apply(open.get()), bytes, date);
     }
     fanOut.to(receiver);
   }
@@ -55,7 +63,7 @@ final class RelayDelivery {
   FanOut<Object> of(Relay relay, TopicEntry entry, Function<?, ?> toMessage, boolean asEvent) {
     if (turnTo(entry, toMessage, asEvent ? Event.class : Update.class) || fanOut == null) {
       var opening = new Opening(relay.kind, relay.id, entry, toMessage, asEvent);
-      fanOut = FanOut.lazy(engine, entry, opening, entry.weight());
+      fanOut = FanOut.lazy(engine, entry, opening, entry.weight(), date);
     }
     return fanOut;
   }

@@ -5,6 +5,8 @@ import dev.troupe.names.resource.Resources;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.WorkClass;
+import dev.troupe.process.schedule.Dated;
+import dev.troupe.process.schedule.WorkDate;
 import dev.troupe.process.spi.AnyPid;
 import dev.troupe.process.spi.Caller;
 import dev.troupe.process.spi.DeliveryEngine;
@@ -31,6 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The relays of one kind of topic on this node. Thread-safe. */
@@ -125,19 +128,30 @@ public final class RelayKind {
     engine.execute(WorkClass.LIVE, () -> engine.execute(() -> engine.execute(task)));
   }
 
-  /** Runs a task, as a signal, when a live reader whose feed was silent so long has to be told. */
-  Alarm afterPatience(long silentMillis, Runnable task) {
-    long left =
-        TopicTiming.SUSPEND_AFTER - TimeUnit.MILLISECONDS.toNanos(Math.max(0, silentMillis));
-    return engine.clock().after(Math.max(0, left), () -> engine.execute(WorkClass.SIGNAL, task));
+  /**
+   * Runs a task, as a signal, when a live reader whose feed was silent so long has to be told. What
+   * has shown that it is behind may have stood in this node's queues, which counts too.
+   *
+   * @param task is given the signal's {@link WorkDate}
+   */
+  Alarm afterPatience(long silentMillis, IntConsumer task) {
+    long used =
+        TimeUnit.MILLISECONDS.toNanos(Math.max(0, silentMillis))
+            + table.lateness.backlog().toNanos();
+    long left = Math.max(0, TopicTiming.SUSPEND_AFTER - used);
+    int date = WorkDate.of(engine.nanoTime() + left, TopicTiming.SUSPEND_AFTER);
+    Dated signal = Dated.of(date, () -> task.accept(date));
+    return engine.clock().after(left, () -> engine.execute(WorkClass.SIGNAL, signal));
   }
 
   /**
    * Whether the readers of a silent owner need not be told at once. Only a durable topic goes on in
-   * its epoch. Too many readers could not be told in time.
+   * its epoch. Too many readers could not be told in time, nor could any on a node that is behind.
    */
   boolean mayAwaitNextOwner() {
-    return links.isDurable(name) && table.subscriberCount() <= MOST_TOLD_LATE * links.count();
+    return links.isDurable(name)
+        && !table.lateness.isBehind()
+        && table.subscriberCount() <= MOST_TOLD_LATE * links.count();
   }
 
   Update<Object> open(String id, TopicEntry entry) {

@@ -2,6 +2,8 @@ package dev.troupe.topics.relay;
 
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.schedule.BriefLock;
+import dev.troupe.process.schedule.Dated;
+import dev.troupe.process.schedule.WorkDate;
 import dev.troupe.process.spi.DeliveryEngine;
 import dev.troupe.topics.time.TopicTiming;
 import dev.troupe.topics.wire.FrameBatch;
@@ -33,6 +35,7 @@ public final class RelayTable {
   private volatile @Nullable Relay[] slots = new Relay[64];
   private int used;
 
+  public final NodeLateness lateness = new NodeLateness();
   final LongAdder subscribers = new LongAdder();
   final Mailboxes mailboxes = new Mailboxes();
   final AtomicLong bytesOfTails = new AtomicLong();
@@ -56,20 +59,20 @@ public final class RelayTable {
     pagesOfTheProven = new PageBudget(engine, 64);
   }
 
-  public void onFrame(long attachment, TopicEntry entry) {
+  public void onFrame(long attachment, TopicEntry entry, int date) {
     if (find(attachment) instanceof Relay relay) {
-      relay.onFrame(attachment, entry, null);
+      relay.onFrame(attachment, entry, date, null);
     }
   }
 
-  public void onFrames(FrameBatch frames) {
+  public void onFrames(FrameBatch frames, int date) {
     var round = new FrameRound(engine, frames.size());
     for (int index = 0; index < frames.size(); index++) {
       round.readAhead(find(frames.attachment(index)));
     }
     for (int index = 0; index < frames.size(); index++) {
       if (find(frames.attachment(index)) instanceof Relay relay) {
-        relay.onFrame(frames.attachment(index), frames.entry(index), round);
+        relay.onFrame(frames.attachment(index), frames.entry(index), date, round);
       }
     }
     round.start();
@@ -88,7 +91,12 @@ public final class RelayTable {
 
   /** Tells the relays that used this link, on a worker. */
   public void onEnded(Link link) {
-    tell(WorkClass.SIGNAL, relay -> relay.link() == link, relay -> relay.onEnded(link), 0);
+    tell(
+        WorkClass.SIGNAL,
+        dateOfALostLink(),
+        relay -> relay.link() == link,
+        relay -> relay.onEnded(link),
+        0);
   }
 
   /**
@@ -101,6 +109,7 @@ public final class RelayTable {
     long patientUntil = engine.nanoTime() + (isAlone ? TopicTiming.AWAIT_NEXT_OWNER : 0);
     tell(
         WorkClass.SIGNAL,
+        dateOfALostLink(),
         relay -> relay.link() == link,
         relay -> relay.onLongSilence(link, patientUntil),
         0);
@@ -110,6 +119,7 @@ public final class RelayTable {
   public void onOpened(Link link) {
     tell(
         WorkClass.RECOVERY,
+        WorkDate.NONE,
         relay -> relay.isCutOffFrom(link.node()),
         relay -> relay.onOpened(link),
         0);
@@ -153,23 +163,29 @@ public final class RelayTable {
     return slot >= 0 && slot < all.length ? all[slot] : null;
   }
 
+  private int dateOfALostLink() {
+    return WorkDate.of(engine.nanoTime(), TopicTiming.WAY_OF_A_LOST_LINK);
+  }
+
   /** Each slice of the table waits behind the turns that the last has caused. */
   private void tell(
-      WorkClass workClass, Predicate<Relay> concerned, Consumer<Relay> step, int from) {
+      WorkClass workClass, int date, Predicate<Relay> concerned, Consumer<Relay> step, int from) {
     engine.execute(
         workClass,
-        () -> {
-          @Nullable Relay[] all = slots;
-          int slot = from;
-          for (int told = 0; told < RELAYS_A_SLICE && slot < all.length; slot++) {
-            if (all[slot] instanceof Relay relay && concerned.test(relay)) {
-              relay.execute(() -> step.accept(relay));
-              told++;
-            }
-          }
-          if (slot < all.length) {
-            tell(workClass, concerned, step, slot);
-          }
-        });
+        Dated.of(
+            date,
+            () -> {
+              @Nullable Relay[] all = slots;
+              int slot = from;
+              for (int told = 0; told < RELAYS_A_SLICE && slot < all.length; slot++) {
+                if (all[slot] instanceof Relay relay && concerned.test(relay)) {
+                  relay.execute(date, () -> step.accept(relay));
+                  told++;
+                }
+              }
+              if (slot < all.length) {
+                tell(workClass, date, concerned, step, slot);
+              }
+            }));
   }
 }

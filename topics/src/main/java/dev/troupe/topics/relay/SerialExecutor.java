@@ -1,7 +1,9 @@
 package dev.troupe.topics.relay;
 
 import dev.troupe.process.WorkClass;
+import dev.troupe.process.schedule.Dated;
 import dev.troupe.process.schedule.Fields;
+import dev.troupe.process.schedule.WorkDate;
 import dev.troupe.process.spi.TaskEngine;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -20,7 +22,13 @@ abstract class SerialExecutor {
   /** A piece of work that runs no code of an application. */
   abstract static class Step {
     private final WorkClass workClass = WorkClass.current();
+    private final int date;
     private @Nullable Step next;
+
+    /** What it sends has that {@link WorkDate} too. */
+    Step(int date) {
+      this.date = date;
+    }
 
     /** Returns false to be run again, before any other step but after the node's other work. */
     abstract boolean run();
@@ -35,7 +43,24 @@ abstract class SerialExecutor {
     }
   }
 
+  /** The task that runs the steps that wait. */
+  private record Turn(SerialExecutor executor, @Nullable Step unstored) implements Dated {
+    @Override
+    public void run() {
+      executor.runClaimed(unstored);
+    }
+
+    @Override
+    public int owedSince() {
+      return executor.owedSince(unstored);
+    }
+  }
+
   private static final int STEPS_A_TURN = 256;
+
+  /** More frames than this are never queued. */
+  private static final int MOST_STEPS_LOOKED_AT = 4096;
+
   private static final VarHandle NEWEST =
       Fields.handle(MethodHandles.lookup(), "newest", Object.class);
 
@@ -43,6 +68,7 @@ abstract class SerialExecutor {
   private volatile @Nullable Object newest;
 
   private @Nullable Step oldest;
+  private int dateOfStep;
 
   abstract TaskEngine engine();
 
@@ -51,7 +77,34 @@ abstract class SerialExecutor {
   }
 
   final void execute(Runnable work) {
-    execute(stepOf(work));
+    execute(WorkDate.NONE, work);
+  }
+
+  /** For a step that subscribers have been owed since that date. */
+  final void execute(int date, Runnable work) {
+    execute(stepOf(date, work));
+  }
+
+  /** The date of the step that is running. */
+  final int dateOfStep() {
+    return dateOfStep;
+  }
+
+  /** From any thread. The oldest date of the steps that wait, of which one may not be stored. */
+  final int owedSince(@Nullable Step unstored) {
+    int date = unstored == null ? WorkDate.NONE : unstored.date;
+    date = WorkDate.older(date, oldestDateFrom(oldest));
+    return WorkDate.older(date, oldestDateFrom(newest instanceof Step step ? step : null));
+  }
+
+  private static int oldestDateFrom(@Nullable Step first) {
+    int date = WorkDate.NONE;
+    Step step = first;
+    for (int count = 0; step != null && count < MOST_STEPS_LOOKED_AT; count++) {
+      date = WorkDate.older(date, step.date);
+      step = step.next;
+    }
+    return date;
   }
 
   final void execute(Step step) {
@@ -62,7 +115,7 @@ abstract class SerialExecutor {
 
   /** For work that may take long. It keeps its place in the order, but the caller never runs it. */
   final void executeOnAWorker(Runnable work) {
-    Step step = stepOf(work);
+    Step step = stepOf(WorkDate.NONE, work);
     if (enqueue(step)) {
       runLater(step, step);
     }
@@ -79,8 +132,8 @@ abstract class SerialExecutor {
     oldest = step;
   }
 
-  private static Step stepOf(Runnable work) {
-    return new Step() {
+  private static Step stepOf(int date, Runnable work) {
+    return new Step(date) {
       @Override
       boolean run() {
         work.run();
@@ -122,10 +175,11 @@ abstract class SerialExecutor {
   /** {@code next} is the step that will run first, if that is known. */
   private void runLater(@Nullable Step unstored, @Nullable Step next) {
     WorkClass queue = next != null && next.isAfterAFault() ? WorkClass.SIGNAL : WorkClass.LIVE;
-    engine().execute(queue, () -> runClaimed(unstored));
+    engine().execute(queue, new Turn(this, unstored));
   }
 
-  private static boolean runInItsClass(Step step) {
+  private boolean runInItsClass(Step step) {
+    dateOfStep = step.date;
     return step.workClass == WorkClass.current() ? step.run() : step.workClass.call(step::run);
   }
 

@@ -22,13 +22,13 @@ record Dispatcher(
     OwedLists lists)
     implements Link.Listener {
   @Override
-  public void onFrame(long attachment, TopicEntry entry) {
-    relays.onFrame(attachment, entry);
+  public void onFrame(long attachment, TopicEntry entry, int date) {
+    relays.onFrame(attachment, entry, date);
   }
 
   @Override
-  public void onFrames(FrameBatch frames) {
-    relays.onFrames(frames);
+  public void onFrames(FrameBatch frames, int date) {
+    relays.onFrames(frames, date);
   }
 
   @Override

@@ -13,11 +13,13 @@ import dev.troupe.names.resource.Resources;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.HeapShare;
+import dev.troupe.process.schedule.Backlog;
 import dev.troupe.process.spi.DeliveryEngine;
 import dev.troupe.topics.AdmissionControl;
 import dev.troupe.topics.Durability;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Exporter;
+import dev.troupe.topics.Lateness;
 import dev.troupe.topics.Numbering;
 import dev.troupe.topics.PubSub;
 import dev.troupe.topics.Publisher;
@@ -165,6 +167,16 @@ public final class TopicsService implements PubSub, AutoCloseable {
   @Override
   public AdmissionControl admission() {
     return door;
+  }
+
+  @Override
+  public Lateness lateness() {
+    return relays.lateness;
+  }
+
+  /** Takes a look at the workers' queues, from one thread that is no worker. */
+  public void onLook(Backlog.Oldest oldest) {
+    relays.lateness.onLook(oldest, parts.links().unreadFromAll(), parts.engine().nanoTime());
   }
 
   /** See {@link NodeAdmission#probeThrough}. */

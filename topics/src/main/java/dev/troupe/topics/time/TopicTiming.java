@@ -19,6 +19,19 @@ public final class TopicTiming {
    */
   public static final long AWAIT_NEXT_OWNER = Duration.ofMillis(1250).toNanos();
 
+  /** A node that has owed a subscriber anything for so long has lapsed. The rest is for telling. */
+  public static final long LAPSE_AFTER = Duration.ofSeconds(4).toNanos();
+
+  /** A node whose work waits for less than this, and has done so for as long, has caught up. */
+  public static final long SHORT_BACKLOG = Duration.ofSeconds(1).toNanos();
+
+  /**
+   * What counts as the way of a link's long silence or end, although a silence is longer. A lapse
+   * interrupts the bystanders too, so it comes only when a death's own signals have all but used up
+   * the promised 5 s.
+   */
+  public static final long WAY_OF_A_LOST_LINK = Duration.ofMillis(1500).toNanos();
+
   /** Nobody is live before the first attachment, and that may have to wait behind a recovery. */
   public static final long SUSPEND_NEW_AFTER = Duration.ofMillis(4500).toNanos();
 

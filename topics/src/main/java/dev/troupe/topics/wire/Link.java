@@ -2,6 +2,7 @@ package dev.troupe.topics.wire;
 
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.process.NodeId;
+import dev.troupe.process.schedule.WorkDate;
 import java.time.Duration;
 import java.util.function.Consumer;
 
@@ -58,11 +59,11 @@ public interface Link {
 
   /** Takes what links bring. It may be called on the network's thread, so it must be brief. */
   interface Listener {
-    /** The caller may have to hand it to the subscribers itself. */
-    void onFrame(long attachment, TopicEntry entry);
+    /** The caller may have to hand it to the subscribers itself. It has a {@link WorkDate}. */
+    void onFrame(long attachment, TopicEntry entry, int date);
 
     /** A worker hands these to the subscribers. The batch is valid only during the call. */
-    void onFrames(FrameBatch frames);
+    void onFrames(FrameBatch frames, int date);
 
     void onToRelay(TopicMessage.ToRelay message);
 

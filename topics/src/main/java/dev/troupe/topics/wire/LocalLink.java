@@ -3,6 +3,7 @@ package dev.troupe.topics.wire;
 import dev.troupe.cluster.protocol.Intake;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.process.NodeId;
+import dev.troupe.process.schedule.WorkDate;
 import dev.troupe.process.spi.TaskEngine;
 import java.util.function.Consumer;
 
@@ -58,7 +59,7 @@ final class LocalLink implements Link {
 
   @Override
   public boolean offer(long attachment, Frame frame) {
-    listener.onFrame(attachment, frame.entry());
+    listener.onFrame(attachment, frame.entry(), WorkDate.of(engine.nanoTime()));
     return true;
   }
 

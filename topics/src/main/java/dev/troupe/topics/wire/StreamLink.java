@@ -12,6 +12,7 @@ import dev.troupe.cluster.stream.Stream;
 import dev.troupe.cluster.stream.StreamEnding;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.WorkClass;
+import dev.troupe.process.schedule.WorkDate;
 import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.process.time.Alarm;
 import dev.troupe.topics.Position;
@@ -78,6 +79,7 @@ final class StreamLink implements Link, Receiver {
   private final long[] latest = new long[16];
 
   private final FrameBatch quietFrames = new FrameBatch();
+  private int dateOfQuietFrames;
 
   private volatile long nextOwnerAnsweredAt;
   private volatile @Nullable Long endedAt;
@@ -242,16 +244,23 @@ final class StreamLink implements Link, Receiver {
   private void onEntry(long attachment, TopicEntry entry) {
     if (!isQuiet(attachment)) {
       onFramesEnd();
-      listener.onFrame(attachment, entry);
-    } else if (quietFrames.add(attachment, entry)) {
-      onFramesEnd();
+      listener.onFrame(attachment, entry, dateOfFrame());
+    } else {
+      dateOfQuietFrames = quietFrames.size() == 0 ? dateOfFrame() : dateOfQuietFrames;
+      if (quietFrames.add(attachment, entry)) {
+        onFramesEnd();
+      }
     }
+  }
+
+  private int dateOfFrame() {
+    return WorkDate.of(engine.nanoTime(), stream.lag());
   }
 
   @Override
   public void onFramesEnd() {
     if (quietFrames.size() > 0) {
-      listener.onFrames(quietFrames);
+      listener.onFrames(quietFrames, dateOfQuietFrames);
       quietFrames.clear();
     }
   }
@@ -279,6 +288,10 @@ final class StreamLink implements Link, Receiver {
     listener.onEnded(this);
     open.keySet()
         .forEach(number -> engine.execute(() -> onAnswer(number, new TopicAnswer.Unknown())));
+  }
+
+  long unaccountedFor() {
+    return stream.unaccountedFor();
   }
 
   boolean isFallingSilent() {

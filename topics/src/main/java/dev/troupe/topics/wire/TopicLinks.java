@@ -189,6 +189,15 @@ public final class TopicLinks {
     return false;
   }
 
+  /** For how many nanoseconds even the promptest other node's frames may have been on their way. */
+  public long unreadFromAll() {
+    return byNode.values().stream()
+        .filter(link -> link instanceof StreamLink && link.isOpen())
+        .mapToLong(link -> ((StreamLink) link).unaccountedFor())
+        .min()
+        .orElse(0);
+  }
+
   /** How many {@link #nodes} there are. */
   public int count() {
     return byNode.size();

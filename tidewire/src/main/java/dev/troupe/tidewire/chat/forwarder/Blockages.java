@@ -6,9 +6,10 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.tidewire.chat.SessionMessage;
 import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a session that its client holds up from one that a busy node leaves waiting. Neither can
@@ -19,8 +20,6 @@ public final class Blockages {
   /** The forwarder is sent {@link ForwarderMessage.Blocked} if the session's client holds it up. */
   private record Inquiry(Pid<SessionMessage> session, Pid<ForwarderMessage> forwarder) {}
 
-  private static final int FIRST_SWEEP = 1024;
-
   /** They span a second. One stall of the whole node can mislead only one of them. */
   private static final int LOOKS = 5;
 
@@ -29,27 +28,12 @@ public final class Blockages {
 
   private final Node node;
 
-  /** See {@code WatchedClient.edges}. */
-  private final Map<Pid<?>, AtomicInteger> edgesOf = new ConcurrentHashMap<>();
+  private final Function<Pid<SessionMessage>, @Nullable AtomicInteger> edgesOf;
 
-  private volatile int nextSweep = FIRST_SWEEP;
-
-  public Blockages(Node node) {
+  /** {@code edgesOf} gives a session's {@code WatchedClient.edges}, unless it has ended. */
+  public Blockages(Node node, Function<Pid<SessionMessage>, @Nullable AtomicInteger> edgesOf) {
     this.node = node;
-  }
-
-  /** A session that is killed cannot remove itself, so the dead are swept out now and then. */
-  public void add(Pid<SessionMessage> session, AtomicInteger edges) {
-    edgesOf.put(session, edges);
-    if (edgesOf.size() >= nextSweep) {
-      nextSweep = Integer.MAX_VALUE;
-      edgesOf.keySet().removeIf(each -> !node.isAlive(each));
-      nextSweep = FIRST_SWEEP + 2 * edgesOf.size();
-    }
-  }
-
-  public void remove(Pid<SessionMessage> session) {
-    edgesOf.remove(session);
+    this.edgesOf = edgesOf;
   }
 
   void inquire(Pid<SessionMessage> session, Pid<ForwarderMessage> forwarder) {
@@ -65,7 +49,8 @@ public final class Blockages {
 
     Look(Blockages here, Inquiry inquiry) {
       this.inquiry = inquiry;
-      edges = here.edgesOf.getOrDefault(inquiry.session(), new AtomicInteger());
+      edges =
+          Objects.requireNonNullElseGet(here.edgesOf.apply(inquiry.session()), AtomicInteger::new);
       atFirst = edges.get();
     }
 

@@ -72,7 +72,7 @@ public final class SignInQueue {
   }
 
   /** For one of a crowd, such as the forwarders that sign their sessions in again after a heal. */
-  void enqueue(Runnable begin) {
+  public void enqueue(Runnable begin) {
     boolean isFirst = waiting.isEmpty();
     waiting.add(begin);
     if (isFirst) {

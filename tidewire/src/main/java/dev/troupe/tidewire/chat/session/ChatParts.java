@@ -5,7 +5,6 @@ import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.closure.Closers;
 import dev.troupe.tidewire.chat.closure.Closures;
-import dev.troupe.tidewire.chat.forwarder.Blockages;
 import dev.troupe.tidewire.chat.forwarder.Forwarders;
 import dev.troupe.tidewire.chat.forwarder.SignInQueue;
 import dev.troupe.tidewire.chat.member.Enrolments;
@@ -42,7 +41,7 @@ public record ChatParts(
     MemberLists memberLists,
     Forwarders forwarders,
     SignInQueue signIns,
-    Blockages blockages,
+    Guard guard,
     Attendance attendance,
     Witnesses witnesses,
     Disconnections disconnections,

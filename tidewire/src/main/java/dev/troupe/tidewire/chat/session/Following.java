@@ -13,6 +13,7 @@ import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -107,6 +108,26 @@ final class Following implements Arrears.Recipient {
 
   Notice.SignedIn signedIn() {
     return backlog().arrears.signIn();
+  }
+
+  /** After a lapse of the node, which has interrupted the client but not the reader. */
+  void signInAgain() throws Exception {
+    if (late != null) {
+      late.forgetAll();
+    }
+    client.onNotice(
+        backlog != null
+            ? signedIn()
+            : new Notice.SignedIn(List.copyOf(copy().open().keySet()), null));
+  }
+
+  /** Tells the client which rooms are live, once that lapse is over. */
+  void repeatLive() throws Exception {
+    for (String room : reader.topics()) {
+      if (reader.isLive(room)) {
+        onEvent(new Event.Live<>(room, reader.reached(room).orElseThrow()));
+      }
+    }
   }
 
   /** Tells the client what it now can, and gives the reader the rooms that are free. */

@@ -118,7 +118,8 @@ public final class Session extends Trust
   public void onStart(Context<SessionMessage> self) {
     reader = chat.rooms().reader(self.pid(), Forwarder.FORWARD);
     following = new Following(self, chat, client, reader, this);
-    chat.blockages().add(self.pid(), client.edges());
+    chat.guard().add(self.pid(), client);
+    client.enterPhase();
     signIn = new SignIn(self, chat, client);
     client.onStart(self.pid());
     findForwarder(self);
@@ -184,6 +185,17 @@ public final class Session extends Trust
         following.onNext();
         reviewChanges();
       }
+      case Guard.Lapsed(int phase) -> {
+        if (client.onLapse(phase)) {
+          following.signInAgain();
+        }
+      }
+      case Guard.CaughtUp(int phase) -> {
+        chat.signIns().onSignedIn();
+        if (client.onCaughtUp(phase)) {
+          following.repeatLive();
+        }
+      }
       case Local.Stranded _ -> client.onStranded();
       case Local.Dismiss _ -> client.onDismissed();
       case Request.Close _ -> {
@@ -234,7 +246,7 @@ public final class Session extends Trust
   @Override
   public void accept(Event<Post> event) throws Exception {
     if (event instanceof Event.Published<Post> post && !trusts(post.topic(), post)) {
-      following.withhold(post, hasLapsedLately() || chat.isOverloaded());
+      following.withhold(post, hasLapsedLately() || chat.isOverloaded() || chat.guard().isBehind());
       return;
     }
     if (!(event instanceof Event.Published)
@@ -261,7 +273,7 @@ public final class Session extends Trust
   @Override
   public void onDown(Context<SessionMessage> self, Down down) throws Exception {
     forwarder = null;
-    if (chat.forwarders().isBehind()) {
+    if (chat.forwarders().isBehind() || chat.guard().isBehind()) {
       interruptForNow(self, down.reason()); // The queues take the time that a grace would need.
     } else if (isSignedIn()) {
       beginGrace(self, down.reason());
@@ -272,7 +284,7 @@ public final class Session extends Trust
   /** The news of a crash may wait for seconds behind a post whose room is being looked for. */
   @Override
   public void onStop(Context<SessionMessage> self, Reason reason) throws Exception {
-    chat.blockages().remove(self.pid());
+    chat.guard().remove(self.pid());
     if (!reason.isOrderly()) {
       interrupt(reason);
     }

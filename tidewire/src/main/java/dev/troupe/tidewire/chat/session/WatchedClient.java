@@ -17,13 +17,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A client that shows to the {@link dev.troupe.tidewire.chat.forwarder.Blockages} whether its
- * session is waiting for it, and to the session whether it has been. It is its own count of
- * {@linkplain #edges edges}, which spares each delivery an object.
+ * session is waiting for it, and to the session whether it has been. It keeps its rooms from being
+ * live during a lapse; see {@link Guard}. It is its own count of {@linkplain #edges edges}, which
+ * spares each delivery an object.
  */
 final class WatchedClient extends AtomicInteger implements Client {
+  private static final Logger LOG = LoggerFactory.getLogger(WatchedClient.class);
+  private static final Notice.Interrupted LAPSED = new Notice.Interrupted(Reason.TIMEOUT);
+
   /** A call that is this long has held up the client's requests. */
   private static final long HELD_UP = Duration.ofMillis(1).toNanos();
 
@@ -58,6 +64,18 @@ final class WatchedClient extends AtomicInteger implements Client {
 
   /** Most clients never have one. */
   private @Nullable Delays delays;
+
+  /** The {@linkplain Guard#phase phase} in which its rooms may be live. */
+  private int livePhase = -1;
+
+  /** Whether its last word on that was a sign-in, as far as the session has spoken. */
+  private volatile boolean isSignedIn;
+
+  /** The last lapse of which it was told from outside. */
+  private volatile int toldIn;
+
+  /** The last lapse that its session has heard of, or the phase in which that began. */
+  private volatile int heardOf;
 
   WatchedClient(Client client, ChatParts chat) {
     this.client = client;
@@ -100,8 +118,63 @@ final class WatchedClient extends AtomicInteger implements Client {
     return delays == null ? 0 : delays.slowUntil - now;
   }
 
+  /** Call it once the guard has the session. */
+  void enterPhase() {
+    int phase = chat.guard().phase();
+    heardOf = phase;
+    livePhase = phase % 2 == 0 ? phase : -1;
+  }
+
+  /** For the guard. A client that fails here is told by its session. */
+  void interruptFromOutside(int phase) {
+    try {
+      if (isSignedIn && client.onLapsed()) {
+        toldIn = phase;
+      }
+    } catch (RuntimeException failure) {
+      LOG.warn("The client of '{}' could not be told that its node is late", user(), failure);
+    }
+  }
+
+  /** For the guard, once all clients have been told. */
+  boolean mustHearOf(int phase) {
+    return isSignedIn || toldIn == phase;
+  }
+
+  /** For the guard, when the time to sign in again after that lapse is over. */
+  void strandUnlessPast(int phase) {
+    if (toldIn >= phase && heardOf < phase) {
+      client.onStranded();
+    }
+  }
+
+  /** Returns whether the client is interrupted by now, and waits to be signed in again. */
+  boolean onLapse(int phase) throws Exception {
+    heardOf = Math.max(heardOf, phase);
+    boolean wasSignedIn = isSignedIn;
+    if (wasSignedIn && toldIn < phase) {
+      onNotice(LAPSED);
+    }
+    return wasSignedIn;
+  }
+
+  /** Returns whether rooms may only now be called live. */
+  boolean onCaughtUp(int phase) {
+    boolean isNews = phase == chat.guard().phase() && phase != livePhase;
+    livePhase = isNews ? phase : livePhase;
+    return isNews;
+  }
+
+  /** During a lapse {@code Live} is taken back, and not left out, since it may give a position. */
   @Override
   public void onEvent(Event<Post> event) throws Exception {
+    pass(event);
+    if (event instanceof Event.Live && livePhase != chat.guard().phase()) {
+      pass(new Event.Suspended<>(event.topic(), LAPSED.reason()));
+    }
+  }
+
+  private void pass(Event<Post> event) throws Exception {
     if (client.mayBlockOnEvents()) {
       long began = beginCall();
       client.onEvent(event);
@@ -116,6 +189,9 @@ final class WatchedClient extends AtomicInteger implements Client {
     long began = beginCall();
     client.onNotice(notice);
     endCall(began);
+    if (notice instanceof Notice.SignedIn || notice instanceof Notice.Interrupted) {
+      isSignedIn = notice instanceof Notice.SignedIn;
+    }
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.troupe.tidewire.chat.forwarder.FromUser.Forwarded;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -44,10 +45,9 @@ class AudienceTest {
   void eachSessionGetsAllInOrderWhetherOrNotItAnswersItsMarks() {
     var ofQuick = new ConcurrentLinkedQueue<SessionMessage>();
     var ofMute = new ConcurrentLinkedQueue<SessionMessage>();
-    var blockages = new Blockages(node);
 
     Pid<SessionMessage> mute = session(ofMute, false);
-    blockages.add(mute, new AtomicInteger(1));
+    var blockages = new Blockages(node, Map.of(mute, new AtomicInteger(1))::get);
     var audience = new Audience(blockages);
     audience.add(session(ofQuick, true));
     audience.add(mute);
@@ -75,7 +75,7 @@ class AudienceTest {
     var got = new ConcurrentLinkedQueue<SessionMessage>();
     var end = new Request.Close();
     Pid<SessionMessage> mute = session(got, false);
-    var audience = new Audience(new Blockages(node));
+    var audience = new Audience(new Blockages(node, _ -> null));
     audience.add(mute);
     Pid<ForwarderMessage> user =
         node.spawn(

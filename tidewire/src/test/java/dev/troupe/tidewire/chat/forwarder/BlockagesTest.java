@@ -8,6 +8,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.SessionMessage;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -31,11 +32,10 @@ class BlockagesTest {
             .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
             .start()
             .awaitReady(PATIENCE)) {
-      var blockages = new Blockages(node);
 
       Pid<SessionMessage> session = node.spawn((_, _) -> {});
       var edges = new AtomicInteger(1);
-      blockages.add(session, edges);
+      var blockages = new Blockages(node, Map.of(session, edges)::get);
       var blamed = new CompletableFuture<ForwarderMessage>();
       Pid<ForwarderMessage> user = node.spawn((_, message) -> blamed.complete(message));
 
