@@ -8,13 +8,18 @@ import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.Resource;
 import com.nimbusds.jose.util.ResourceRetriever;
+import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.MalformedURLException;
 import java.net.URI;
 import java.net.URL;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
@@ -25,6 +30,10 @@ final class ProviderKeys {
   private static final Logger LOG = LoggerFactory.getLogger(ProviderKeys.class);
   private static final Set<String> LOOPBACK = Set.of("localhost", "127.0.0.1", "[::1]");
   private static final int TIMEOUT_MILLIS = 3000;
+
+  /** A whole fetch ends before the checks that wait for it give up, so they get the last keys. */
+  private static final int FETCH_MILLIS = 5000;
+
   private static final int MAX_BYTES = 1 << 20;
   private static final long CACHE_MILLIS = TimeUnit.MINUTES.toMillis(5);
   private static final long REFRESH_AHEAD_MILLIS = TimeUnit.MINUTES.toMillis(1);
@@ -43,7 +52,7 @@ final class ProviderKeys {
     var lastSkipped = new AtomicReference<List<String>>(List.of());
     ResourceRetriever retriever =
         url -> {
-          UsableKeys usable = UsableKeys.in(http.retrieveResource(url).getContent());
+          UsableKeys usable = UsableKeys.in(fetch(http, url));
           isDown.set(false);
           List<String> skipped = usable.skipped();
           if (!skipped.equals(lastSkipped.getAndSet(skipped)) && !skipped.isEmpty()) {
@@ -61,10 +70,28 @@ final class ProviderKeys {
     };
   }
 
+  /** The library's timeouts hold only for each read. Interrupting a virtual thread ends that. */
+  private static String fetch(ResourceRetriever http, URL url) throws IOException {
+    var fetch = new FutureTask<>(() -> http.retrieveResource(url).getContent());
+    Thread.startVirtualThread(fetch);
+    try {
+      return fetch.get(FETCH_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (ExecutionException failure) {
+      throw new IOException(failure.getCause());
+    } catch (TimeoutException _) {
+      throw new IOException("Its answer has not ended after " + FETCH_MILLIS + " ms");
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    } finally {
+      fetch.cancel(true);
+    }
+  }
+
   private static JWKSource<SecurityContext> cached(
       URI address, ResourceRetriever retriever, Runnable onOutage) {
     return JWKSourceBuilder.<SecurityContext>create(secure(address), retriever)
-        .cache(CACHE_MILLIS, 2L * TIMEOUT_MILLIS)
+        .cache(CACHE_MILLIS, FETCH_MILLIS + 1000)
         // The library's own thread would keep the JVM from exiting.
         .refreshAheadCache(
             REFRESH_AHEAD_MILLIS,

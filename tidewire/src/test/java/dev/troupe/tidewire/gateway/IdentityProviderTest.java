@@ -4,6 +4,7 @@ import static dev.troupe.tidewire.gateway.Talker.PATIENCE;
 import static dev.troupe.tidewire.gateway.Talker.type;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.nimbusds.jose.JOSEException;
@@ -17,6 +18,7 @@ import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import dev.troupe.tidewire.chat.Hooks;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -129,6 +131,19 @@ class IdentityProviderTest {
 
     assertThat(tokens.check(token(rsa, GOOD)).user()).isEqualTo("u1");
     assertThat(provider.fetches).hasValueBetween(2, 100);
+  }
+
+  /** W2572. Every check that finds the cache outdated waits for that fetch. */
+  @Test
+  void anAnswerThatNeverEndsCountsAsAnOutage() throws Exception {
+    String unknown = token(new ECKeyGenerator(Curve.P_256).keyID("unknown").generate(), GOOD);
+    tokens.check(token(rsa, GOOD));
+    provider.trickles = true;
+
+    assertThat(CompletableFuture.supplyAsync(() -> catchThrowable(() -> tokens.check(unknown))))
+        .succeedsWithin(Duration.ofSeconds(20))
+        .isInstanceOfSatisfying(Tokens.Refused.class, it -> assertThat(it.isUndecided).isTrue());
+    assertThat(tokens.check(token(rsa, GOOD)).user()).isEqualTo("u1");
   }
 
   /** W788. */

@@ -19,9 +19,11 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /** An identity provider on loopback, which publishes keys and signs tokens. */
 final class MockProvider implements AutoCloseable {
@@ -30,6 +32,9 @@ final class MockProvider implements AutoCloseable {
   final AtomicInteger fetches = new AtomicInteger();
   volatile List<JWK> keys;
   volatile boolean isDown;
+
+  /** Whether its answers are a space now and then, for half a minute. */
+  volatile boolean trickles;
 
   /** JSON that comes before the keys, with a comma after each value. */
   volatile String oddKeys = "";
@@ -73,6 +78,15 @@ final class MockProvider implements AutoCloseable {
     try (exchange) {
       fetches.incrementAndGet();
       gate.join();
+      if (trickles) {
+        exchange.sendResponseHeaders(200, 0);
+        for (int sent = 0; sent < 300; sent++) {
+          exchange.getResponseBody().write(' ');
+          exchange.getResponseBody().flush();
+          LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+        }
+        return;
+      }
       byte[] body =
           new JWKSet(keys).toString().replace("\"keys\":[", "\"keys\":[" + oddKeys).getBytes(UTF_8);
       exchange.sendResponseHeaders(isDown ? 503 : 200, body.length);
