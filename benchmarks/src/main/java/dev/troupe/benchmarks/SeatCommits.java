@@ -12,7 +12,6 @@ import dev.troupe.log.store.OpenStore;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
-import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.LogMessage.Request;
@@ -172,7 +171,7 @@ final class SeatCommits {
         Block newest = requireNonNull(entries.get(id % SHARDS, name).head().chain()).newest();
         var fetch = new Fetch(name, EMPTY.epoch(), newest.end(), 0, newest.last(), 1 << 20, false);
         while (fetch.after() < newest.last()) {
-          var blocks = entries.blocks().read(id % SHARDS, fetch, Cutoff.NOTHING, true).blocks();
+          var blocks = entries.blocks().read(id % SHARDS, fetch, true).blocks();
           entries.writeChanges();
           for (Block block : blocks) {
             checksum = 31 * checksum + block.records().hashCode();

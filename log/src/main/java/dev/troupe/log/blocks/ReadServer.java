@@ -8,7 +8,6 @@ import dev.troupe.log.store.Entries;
 import dev.troupe.log.store.JobPriority;
 import dev.troupe.log.store.StorePipeline;
 import dev.troupe.log.wire.Chain;
-import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Asked;
@@ -23,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the {@linkplain LogQuestion questions} that this node's seats are asked. */
@@ -39,40 +37,35 @@ public final class ReadServer {
   private final StorePipeline store;
   private final OfferServer offers;
   private final LossMark lossMark;
-  private final Supplier<Cutoff> cutoff;
 
   public ReadServer(
       Host<LogMessage> host,
       LogSeats seats,
       StorePipeline store,
       OfferServer offers,
-      LossMark lossMark,
-      Supplier<Cutoff> cutoff) {
+      LossMark lossMark) {
     this.host = host;
     this.seats = seats;
     this.store = store;
     this.offers = offers;
     this.lossMark = lossMark;
-    this.cutoff = cutoff;
   }
 
   public void onAsked(NodeId from, Asked asked) {
     int shard = asked.shard();
     boolean serves = seats.serves(shard, asked.roster());
     boolean hasForgotten = lossMark.isSet();
-    Cutoff now = cutoff.get();
     switch (asked.question()) {
       case LogQuestion.Fetch fetch when hasRoomFor(from) ->
           answer(
               from,
               asked,
-              entries ->
-                  entries.blocks().read(shard, fetch, now, serves).havingForgotten(hasForgotten));
+              entries -> entries.blocks().read(shard, fetch, serves).havingForgotten(hasForgotten));
       case LogQuestion.Strays(LogQuestion.Fetch gap) when serves ->
           answer(
               from,
               asked,
-              entries -> new LogReply.Fetched(entries.blocks().lowestIn(shard, gap), 0, true));
+              entries -> new LogReply.Fetched(entries.blocks().lowestIn(shard, gap), 0, true, 0));
       case LogQuestion.Offer _, LogQuestion.Mentions _ -> offers.onAsked(from, asked);
       case LogQuestion.Names names when serves && seats.counts(shard) ->
           answer(from, asked, entries -> list(entries, shard, names));

@@ -14,7 +14,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -30,8 +29,8 @@ import java.util.function.Function;
  * The last block before that hole is then a stray, which nothing can vouch for any more. So after a
  * restore or a loss, a home files the strays of a gap before it gives up the rest.
  *
- * <p>A home may have deleted blocks on other terms than today's. One that <em>compares</em> first
- * asks whether another seat still keeps any of those, which makes them a gap.
+ * <p><b>Invariant:</b> a home that gives a gap up takes over the highest floor that it was told,
+ * and deletes all below it. So it never keeps a text whose amendment has expired.
  */
 final class Repair {
   /** So many gaps it fills before other names have their turn. */
@@ -56,8 +55,8 @@ final class Repair {
   private final Roster roster;
   private final long era;
   private long wholeThrough = -1;
+  private long ownFloor;
   private int steps;
-  private Runnable ifUnsure = () -> {};
 
   Repair(ShardWork work, Transfers transfers, Bytes name, long era, Listener listener) {
     this.work = work;
@@ -73,48 +72,9 @@ final class Repair {
     onDisk(entries -> entries.blocks().lackOf(shard, name), this::onLack);
   }
 
-  /** In place of {@link #start}. {@code ifUnsure} runs if a home has not answered. */
-  void startByComparing(Runnable ifUnsure) {
-    this.ifUnsure = ifUnsure;
-    onDisk(entries -> entries.blocks().deleted(shard, name), this::compare);
-  }
-
-  private void compare(List<Fetch> deleted) {
-    if (deleted.isEmpty()) {
-      ifUnsure = () -> {};
-      onDisk(entries -> entries.blocks().lackOf(shard, name), this::onLack);
-      return;
-    }
-    var goal =
-        new QuorumRead.Goal<Fetched>(
-            this::haveHomesReplied, _ -> true, replies -> onCompared(deleted, replies));
-    ask(deleted.getFirst(), goal);
-  }
-
-  private void onCompared(List<Fetch> deleted, Map<NodeId, Fetched> replies) {
-    if (!haveHomesReplied(replies)) {
-      ifUnsure.run();
-    }
-    List<Fetch> rest = deleted.subList(1, deleted.size());
-    Optional<Block> lowest = blocksIn(replies).stream().min(Comparator.comparingLong(Block::after));
-    if (lowest.isEmpty()) {
-      compare(rest);
-      return;
-    }
-    onDisk(
-        entries -> {
-          entries.blocks().onKeptElsewhere(shard, deleted.getFirst(), lowest.get());
-          return rest;
-        },
-        this::compare);
-  }
-
-  private boolean haveHomesReplied(Map<NodeId, Fetched> replies) {
-    return roster.homes().stream().allMatch(home -> replies.containsKey(home.node()));
-  }
-
   private void onLack(Blocks.Lack lack) {
     wholeThrough = lack.wholeThrough();
+    ownFloor = lack.floor();
     if (wholeThrough == Long.MAX_VALUE) {
       listener.onEnded(wholeThrough, true);
     } else if (++steps > MOST_STEPS) {
@@ -145,6 +105,10 @@ final class Repair {
 
   private void onFetched(Fetch gap, Map<NodeId, Fetched> replies) {
     List<Block> found = blocksIn(replies);
+    if (found.isEmpty() && Math.min(floorOf(replies), gap.through()) > ownFloor) {
+      raiseFloor(gap, floorOf(replies));
+      return;
+    }
     long gone =
         !found.isEmpty() ? 0 : haveAllReplied(replies) ? gap.through() : goneThrough(replies);
     if (found.isEmpty() && gone <= gap.after()) {
@@ -163,6 +127,15 @@ final class Repair {
     } else {
       file(gap, found, gone);
     }
+  }
+
+  private void raiseFloor(Fetch gap, long floor) {
+    onDisk(
+        entries -> {
+          entries.blocks().onExpiredElsewhere(shard, gap, floor);
+          return entries.blocks().lackOf(shard, name);
+        },
+        this::onLack);
   }
 
   private boolean isUnrecordedLoss(Map<NodeId, Fetched> replies) {
@@ -227,12 +200,15 @@ final class Repair {
     return replies.values().stream().mapToLong(Fetched::goneThrough).max().orElse(0);
   }
 
+  private static long floorOf(Map<NodeId, Fetched> replies) {
+    return replies.values().stream().mapToLong(Fetched::floor).max().orElse(0);
+  }
+
   private <T> void onDisk(Function<Entries, T> job, Consumer<T> then) {
     work.onDisk(job, then, this::giveUp);
   }
 
   private void giveUp() {
-    ifUnsure.run();
     listener.onEnded(wholeThrough, false);
   }
 }

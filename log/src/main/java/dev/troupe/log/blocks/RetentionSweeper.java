@@ -1,6 +1,7 @@
 package dev.troupe.log.blocks;
 
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.log.retention.RetentionTerms;
 import dev.troupe.log.store.Amender.Amended;
 import dev.troupe.log.store.Blocks.Gapped;
 import dev.troupe.log.store.Entries;
@@ -13,12 +14,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
-import java.util.function.Supplier;
 
 /**
- * Once a second it deletes what has expired on this disk, and sees whether that has room. Each seat
- * does so on terms that the cluster confirms, so a log that lies still needs no holder. It also
- * empties the journal of what is a minute old, or a quiet node would keep expired records there.
+ * Once a second it applies amendments, starts the {@link ExpiryPasses}, and sees whether this disk
+ * has room. None of that waits for another node. It also empties the journal of what is a minute
+ * old, or a quiet node would keep expired records there.
  */
 public final class RetentionSweeper {
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
@@ -27,6 +27,7 @@ public final class RetentionSweeper {
 
   private record Result(
       boolean hasMore,
+      boolean mayHaveDue,
       long usedBytes,
       long freeBytes,
       List<Amended> amended,
@@ -34,7 +35,8 @@ public final class RetentionSweeper {
 
   private final Host<?> host;
   private final StorePipeline store;
-  private final Supplier<Cutoff> cutoff;
+  private final RetentionTerms terms;
+  private final ExpiryPasses passes;
   private final LongUnaryOperator freeBeside;
   private final FullDisks disks;
   private final Consumer<List<Amended>> onAmended;
@@ -52,7 +54,8 @@ public final class RetentionSweeper {
   public RetentionSweeper(
       Host<?> host,
       StorePipeline store,
-      Supplier<Cutoff> cutoff,
+      RetentionTerms terms,
+      ExpiryPasses passes,
       LongUnaryOperator freeBeside,
       FullDisks disks,
       Consumer<List<Amended>> onAmended,
@@ -60,7 +63,8 @@ public final class RetentionSweeper {
     this.repairs = repairs;
     this.host = host;
     this.store = store;
-    this.cutoff = cutoff;
+    this.terms = terms;
+    this.passes = passes;
     this.freeBeside = freeBeside;
     this.disks = disks;
     this.onAmended = onAmended;
@@ -89,43 +93,51 @@ public final class RetentionSweeper {
     if (changes.size() > LOOKS_IN_THE_JOURNAL) {
       changes.remove();
     }
-    expire();
+    sweepAll();
   }
 
-  private void expire() {
-    Cutoff now = cutoff.get();
+  private void sweepAll() {
+    Cutoff now = terms.cutoff();
+    Cutoff confirmed = terms.confirmed();
     store
         .rows()
         .submitToAll(
-            JobPriority.REPAIR, entries -> sweep(entries, now), this::onExpired, this::lookLater);
+            JobPriority.REPAIR,
+            entries -> sweep(entries, now, confirmed),
+            this::onSwept,
+            this::lookLater);
   }
 
-  private Result sweep(Entries entries, Cutoff now) {
-    boolean mayExpireMore = entries.expiries().expireSome(now);
+  private Result sweep(Entries entries, Cutoff now, Cutoff confirmed) {
+    boolean mayIndexMore = entries.expiries().tidySome(now, confirmed);
     long used = entries.usedBytes();
     long free = freeBeside.applyAsLong(used);
     boolean hasMore =
         entries.tidySome(now.millis(), free <= 0)
-            || mayExpireMore
+            || mayIndexMore
             || (free <= 0 && entries.expiries().isStale());
     return new Result(
         hasMore,
+        entries.expiries().mayHaveDue(),
         used,
         free,
         entries.blocks().amender().takeAmended(),
         entries.blocks().takeGapped());
   }
 
-  private void onExpired(List<Result> results) {
+  private void onSwept(List<Result> results) {
     for (Result result : results) {
       onAmended.accept(result.amended());
       result.gapped().forEach(it -> repairs.lookAt(it.shard(), it.name()));
+    }
+    if (results.stream().anyMatch(Result::mayHaveDue)) {
+      passes.ensureRunning();
     }
     disks.onOwnSpace(results.getLast().usedBytes(), results.getLast().freeBytes());
     if (results.stream().noneMatch(Result::hasMore)) {
       lookLater();
     } else if (host.nanoTime() - lookedAt < BETWEEN_LOOKS.toNanos()) {
-      expire();
+      sweepAll();
     } else {
       look(); // The journal must not wait for a long clean-up.
     }

@@ -114,8 +114,9 @@ final class AgreedLimits {
         isAwaited |= now - voice.knownSince < TO_DECLARE.toNanos();
       }
     }
+    // A log's own limits apply even then, so its keys and its reader must still count.
     return isAwaited || heard <= members.size() / 2
-        ? new Rule(prefix, KeptLimits.ALL, false)
+        ? new Rule(prefix, most.max(KeptLimits.ALL), false)
         : new Rule(prefix, most, isOfAll);
   }
 

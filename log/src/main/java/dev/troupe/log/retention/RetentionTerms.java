@@ -4,27 +4,38 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.protocol.LogRegistrar;
 import dev.troupe.cluster.view.View;
+import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Keeps;
 import dev.troupe.log.wire.LogMessage.Time;
+import dev.troupe.log.wire.LogMessage.WhatTime;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
  * Exchanges clocks and limits with all other nodes, so that no record is deleted on one node's
- * word. See {@link AgreedTime} and {@link AgreedLimits}. It is silent until the cluster uses logs.
+ * word. See {@link AgreedTime}, {@link AgreedLimits} and {@link Confirmations}. It is silent until
+ * the cluster uses logs.
  */
 public final class RetentionTerms {
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
   private static final int LOOKS_A_ROUND = 10;
+
+  /** After so long without a look this node has been paused, and may have missed a raise. */
+  private static final long PAUSE_NANOS = BETWEEN_LOOKS.multipliedBy(3).toNanos();
+
+  /** Or it may have, once a round is overdue. */
+  private static final long UNCONFIRMED_NANOS =
+      BETWEEN_LOOKS.multipliedBy(LOOKS_A_ROUND).plus(LogTiming.QUESTION).toNanos();
 
   private final Host<LogMessage> host;
   private final AgreedTime time;
@@ -33,6 +44,11 @@ public final class RetentionTerms {
   private final Set<NodeId> peers = new LinkedHashSet<>();
   private final OwnLimits own = new OwnLimits();
   private volatile List<Cutoff.Rule> rules = List.of();
+  private final Confirmations confirmations = new Confirmations();
+  private volatile Cutoff confirmed = Cutoff.NOTHING;
+  private volatile long currentUntil;
+  private long confirmedAt;
+  private long lastAskedAt = Long.MIN_VALUE;
   private long viewNumber;
   private boolean hasDeclaredAll;
   private boolean isStarted;
@@ -43,11 +59,68 @@ public final class RetentionTerms {
     this.registrar = registrar;
     time = new AgreedTime(host::nanoTime, wallMillis);
     peers.add(host.self().id());
+    currentUntil = host.nanoTime();
   }
 
-  /** What may be deleted now. Thread-safe. */
+  /** As far as this node knows. It is only a hint until it is {@link #confirm}ed. Thread-safe. */
   public Cutoff cutoff() {
     return new Cutoff(time.reached(), rules);
+  }
+
+  /** The last that most members have confirmed, which they do every few seconds. Thread-safe. */
+  public Cutoff confirmed() {
+    return confirmed;
+  }
+
+  /**
+   * The one by which readers hide records. It hides nothing while this node may have missed a
+   * raise. Thread-safe.
+   */
+  public Cutoff forReaders() {
+    Cutoff now = cutoff();
+    return host.nanoTime() - currentUntil < 0 ? now : Cutoff.NOTHING;
+  }
+
+  /**
+   * Asks the members whether the rules of an earlier {@link #cutoff} still hold. {@code then} runs
+   * on the holder's thread, within {@link LogTiming#QUESTION}. Thread-safe.
+   */
+  public void confirm(Cutoff noted, Consumer<Boolean> then) {
+    host.execute(() -> askAll(noted, then));
+  }
+
+  private void askAll(Cutoff noted, Consumer<Boolean> then) {
+    if (time.question().askedAt() == lastAskedAt) { // Or an earlier answer would count.
+      host.schedule(Duration.ofMillis(1), () -> askAll(noted, then));
+      return;
+    }
+    long began = host.nanoTime();
+    WhatTime question = nextQuestion();
+    confirmations.begin(
+        noted,
+        question.askedAt(),
+        isConfirmed -> {
+          if (isConfirmed) {
+            onConfirmed(noted, began);
+          }
+          then.accept(isConfirmed);
+        });
+    peers.forEach(peer -> host.send(peer, Lane.LIVE, question));
+    host.schedule(LogTiming.QUESTION, () -> confirmations.giveUpThrough(question.askedAt()));
+  }
+
+  private WhatTime nextQuestion() {
+    WhatTime question = time.question();
+    lastAskedAt = question.askedAt();
+    return question;
+  }
+
+  private void onConfirmed(Cutoff noted, long began) {
+    confirmed = noted;
+    confirmedAt = began;
+    if (began + PAUSE_NANOS - currentUntil > 0) {
+      currentUntil = began + PAUSE_NANOS;
+    }
   }
 
   /** The time of day for a new block. */
@@ -84,6 +157,7 @@ public final class RetentionTerms {
     members.removeAll(view.declared());
     time.onMembers(members);
     limits.onView(view, members);
+    confirmations.onView(viewNumber, members);
     if (own.onRecord(limits::recorded) || isFirst) {
       announceOwn();
     }
@@ -99,7 +173,7 @@ public final class RetentionTerms {
     peers.add(peer);
     if (isStarted) {
       tell(peer);
-      host.send(peer, Lane.LIVE, time.question());
+      host.send(peer, Lane.LIVE, nextQuestion());
     }
   }
 
@@ -119,14 +193,22 @@ public final class RetentionTerms {
 
   public void onTime(NodeId from, Time answer) {
     time.onTime(from.name(), answer);
+    confirmations.onTime(from.name(), answer, rules);
   }
 
   private void look(int looksLeft) {
     boolean asks = looksLeft == 0 || time.hasStepped();
     if (asks) {
       time.beginRound();
-      peers.forEach(peer -> host.send(peer, Lane.LIVE, time.question()));
       review();
+    }
+    long now = host.nanoTime();
+    boolean isCurrent = now - currentUntil < 0 && now - confirmedAt < UNCONFIRMED_NANOS;
+    if (isCurrent) {
+      currentUntil = now + PAUSE_NANOS;
+    }
+    if (asks || !isCurrent) {
+      askAll(cutoff(), _ -> {});
     }
     var _ = time.stamp(); // So that a step is seen when it happens, also on a quiet node.
     host.schedule(BETWEEN_LOOKS, () -> look((asks ? LOOKS_A_ROUND : looksLeft) - 1));

@@ -1,37 +1,54 @@
 package dev.troupe.log.runtime;
 
 import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.Mark;
 import dev.troupe.log.wire.Upkeep;
+import dev.troupe.process.Bytes;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 
 /**
  * How far a log's records are acknowledged. Whoever has one may read up to it. Its offsets are
  * those that readers see, which may leap ahead where an epoch begins.
+ *
+ * <p>A read with it passes over the records that had expired when it was made, even if the seats
+ * have yet to delete them. See {@link #revealing}.
  */
 public final class Tip {
   final Epoch epoch;
   final Mark end;
   final Upkeep upkeep;
-  private final long keySeed;
-  private final long mark;
-  private final long millis;
+  private final Chain chain;
+  private final Cutoff cutoff;
 
-  Tip(Chain chain, Mark end) {
+  /** The cutoff was noted before the chain was confirmed. */
+  Tip(Chain chain, Mark end, Cutoff cutoff) {
+    this.chain = chain;
+    this.cutoff = cutoff;
     epoch = chain.epoch();
     this.end = end;
     upkeep = chain.upkeep();
-    keySeed = chain.keySeed();
-    mark = chain.bookmark();
-    millis = chain.latestMillis();
+  }
+
+  /**
+   * The same for erasures and exports. They must see all that a seat still has, since a higher
+   * limit would show it again.
+   */
+  public Tip revealing() {
+    return new Tip(chain, end, Cutoff.NOTHING);
+  }
+
+  List<Long> hiding(Bytes name) {
+    return cutoff.rules().isEmpty() ? List.of() : cutoff.hiding(name, chain).packed();
   }
 
   /** No record up to here has a later time. It is 0 for a log that never had one. */
   public long millis() {
-    return millis;
+    return chain.latestMillis();
   }
 
   /** The log's own age, or 0 if it has that of its kind. */
@@ -100,12 +117,12 @@ public final class Tip {
 
   /** A random number that stays for as long as the log does. */
   public long keySeed() {
-    return keySeed;
+    return chain.keySeed();
   }
 
   /** An offset that was given to {@link HeldLog#mark}, or else the one before the log's first. */
   public long mark() {
-    return shownAfter(mark);
+    return shownAfter(chain.bookmark());
   }
 
   /** The offset just before the next record. It differs only at the end of an epoch. */

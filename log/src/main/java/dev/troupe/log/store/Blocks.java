@@ -8,6 +8,7 @@ import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.Detail;
 import dev.troupe.log.wire.EntryDigest;
 import dev.troupe.log.wire.Epoch;
+import dev.troupe.log.wire.Hiding;
 import dev.troupe.log.wire.LogQuestion.Fetch;
 import dev.troupe.log.wire.LogReply.Fetched;
 import dev.troupe.log.wire.Mark;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * <p><b>Invariant:</b> a filed block is acknowledged, so any seat may hand it out, whether or not
  * it votes. A stray, or a head's block, is handed out only to one who vouches for it, or once the
  * blocks that could are lost.
+ *
+ * <p><b>Invariant:</b> all records up to a log's floor have expired on terms that a majority has
+ * confirmed. The floor only rises within a history, and nothing below it is ever fetched again.
  */
 public final class Blocks {
   /** A run is written once it is this large. */
@@ -47,19 +51,19 @@ public final class Blocks {
    * What a name lacks.
    *
    * @param wholeThrough the largest offset if it lacks nothing
+   * @param floor see {@link Fetched#floor}
    * @param gap what to ask for, or null if none was found in time
    * @param bytes about what an answer to that weighs
    */
-  public record Lack(long wholeThrough, @Nullable Fetch gap, long bytes) {}
+  public record Lack(long wholeThrough, long floor, @Nullable Fetch gap, long bytes) {}
 
   /**
    * One name with a chain, as {@link #list} finds it.
    *
    * @param filedThrough the offset below its head's block
    * @param mayLack if not, {@link #lackOf} has nothing to do
-   * @param mayHaveDeleted if not, {@link #deleted} has nothing
    */
-  public record Listed(Bytes name, long filedThrough, boolean mayLack, boolean mayHaveDeleted) {}
+  public record Listed(Bytes name, long filedThrough, boolean mayLack) {}
 
   /**
    * Some of a shard's names, in order.
@@ -157,12 +161,12 @@ public final class Blocks {
     if (endsRun) {
       slot.writeRun(runs);
     }
+    slot.top = Math.max(slot.top, block.last());
     if (block.hasRecords()) {
       slot.addToRun(block);
-    }
-    slot.top = Math.max(slot.top, block.last());
-    if (follows(slot, block)) {
-      slot.whole = Math.max(slot.whole, block.last());
+      slot.whole = Math.max(slot.whole, follows(slot, block) ? block.last() : 0);
+    } else if (isOldest(slot, block)) {
+      slot.raiseFloor(block.last()); // If not, it may have had an amendment, and is a gap.
     }
     return endsRun;
   }
@@ -179,41 +183,20 @@ public final class Blocks {
     }
   }
 
-  /** What to ask for, to learn whether another seat keeps blocks that this one has deleted. */
-  public List<Fetch> deleted(int shard, Bytes name) {
-    LogSlot slot = entries.slot(shard, name);
-    List<Fetch> all = new ArrayList<>();
-    if (slot.entry.head().chain() instanceof Chain chain) {
-      Block newest = chain.newest();
-      if (newest.count() > 0 && !newest.hasRecords()) {
-        all.add(
-            new Fetch(name, chain.epoch(), newest.end(), newest.after(), newest.last(), 1, false));
-      }
-      List<Block> filed = consecutive(slot, slot.floor, Long.MAX_VALUE, 1, Detail.OUTLINES);
-      Block first = filed.isEmpty() ? newest : filed.getFirst();
-      if (slot.whole > 0 && first.previous() != Block.NOBODY) {
-        long through = Math.min(first.after(), slot.whole);
-        all.add(new Fetch(name, chain.epoch(), first.start(), 0, through, 1, false));
-      }
-    }
-    return all;
-  }
-
-  /** Another seat has a block that was {@link #deleted} here. All from there on is missed again. */
-  public void onKeptElsewhere(int shard, Fetch asked, Block block) {
+  /**
+   * Another seat has this floor, and none has the gap that {@link #lackOf} has asked for. This
+   * raises the floor towards that one, by a bounded step.
+   */
+  public void onExpiredElsewhere(int shard, Fetch asked, long floor) {
     LogSlot slot = entries.slot(shard, asked.name());
-    if (!(slot.entry.head().chain() instanceof Chain chain) || !isOf(slot, asked.epoch())) {
-      return;
+    if (isOf(slot, asked.epoch())) {
+      long to = Math.min(floor, asked.through());
+      // Among them may be a text whose withdrawal it will never see, so they are wiped soon.
+      if (pruner.deleteWhile(slot, Discarding.DROPPED, block -> block.last() <= to)) {
+        slot.raiseFloor(to);
+      }
+      entries.write(slot);
     }
-    if (chain.newest().count() > 0 && chain.newest().end().equals(block.end())) {
-      slot.setNewest(chain, block);
-    } else {
-      Amender.doubtAbove(slot, block.after());
-      slot.floor = Math.min(slot.floor, block.after());
-      slot.whole = Math.min(slot.whole, block.after());
-      slot.onKept(block); // Its run may still be here, with only the floor above it.
-    }
-    entries.write(slot);
   }
 
   /** Whether this seat would learn something from another's entry. */
@@ -251,7 +234,8 @@ public final class Blocks {
   static boolean mayComeToLack(LogSlot slot) {
     return lacks(slot)
         || (slot.entry.head().chain() instanceof Chain chain
-            && slot.top > Math.max(slot.whole, chain.newest().after()));
+            && (slot.top > Math.max(slot.whole, chain.newest().after())
+                || (isEmptied(chain.newest()) && !isOldest(slot, chain.newest()))));
   }
 
   /** The next of a shard's names above one. It reads no blocks. */
@@ -275,14 +259,11 @@ public final class Blocks {
   }
 
   private Listed listed(ScannedEntry scanned) {
-    LogSlot stored = scanned.stored();
     EntryOutline.Newest newest = requireNonNull(scanned.outline.newest());
-    boolean isEmptied = newest.end().offset() > newest.start().offset() && newest.weight() == 0;
     return new Listed(
         scanned.name(),
         newest.start().offset(),
-        entries.mayLack(scanned) || lacks(stored),
-        (stored.whole > 0 && !stored.hasFirst) || isEmptied);
+        entries.mayLack(scanned) || lacks(scanned.stored()));
   }
 
   /** Looks for the name's lowest gap. */
@@ -291,7 +272,7 @@ public final class Blocks {
     long enough = draft.bytesTouched() + EFFORT_BYTES;
     while (slot.entry.head().chain() instanceof Chain chain && !follows(slot, chain.newest())) {
       if (draft.bytesTouched() >= enough) {
-        return new Lack(slot.whole, null, 0);
+        return new Lack(slot.whole, slot.floor, null, 0);
       }
       List<Block> next = consecutive(slot, slot.whole, Long.MAX_VALUE, RUN_BYTES, Detail.OUTLINES);
       Block first = next.isEmpty() ? chain.newest() : next.getFirst();
@@ -299,12 +280,12 @@ public final class Blocks {
         Mark end = first.start();
         var gap =
             new Fetch(name, chain.epoch(), end, slot.whole, end.offset(), REPAIR_BYTES, false);
-        return new Lack(slot.whole, gap, expectedBytes(gap, first));
+        return new Lack(slot.whole, slot.floor, gap, expectedBytes(gap, first));
       }
       slot.whole = next.getLast().last();
       entries.write(slot);
     }
-    return new Lack(Long.MAX_VALUE, null, 0);
+    return new Lack(Long.MAX_VALUE, slot.floor, null, 0);
   }
 
   /** Judged by the records below the block that ends the gap, or by its own if they are larger. */
@@ -317,29 +298,54 @@ public final class Blocks {
     return Math.min(Math.min(ofRecord * records, above.bytesBefore()), ofAnswer);
   }
 
-  public Fetched read(int shard, Fetch fetch, Cutoff cutoff, boolean isOfRoster) {
+  /** It applies the amendments that are due, and deletes nothing. */
+  public Fetched read(int shard, Fetch fetch, boolean isOfRoster) {
     LogSlot slot = entries.slot(shard, fetch.name());
-    expire(slot, cutoff);
-    if (!(slot.entry.head().chain() instanceof Chain chain)
-        || Math.max(fetch.after(), slot.amended) < fetch.amended()) {
-      return new Fetched(List.of(), 0, isOfRoster);
+    if (!(slot.entry.head().chain() instanceof Chain chain)) {
+      return new Fetched(List.of(), 0, isOfRoster, 0);
     }
+    var _ = amender.catchUp(slot, chain.upkeep());
+    Fetched answer =
+        Math.max(fetch.after(), slot.amended) < fetch.amended()
+            ? new Fetched(List.of(), 0, isOfRoster, 0)
+            : read(slot, chain, fetch, isOfRoster);
+    entries.expiries().onRead(slot);
+    return answer;
+  }
+
+  private Fetched read(LogSlot slot, Chain chain, Fetch fetch, boolean isOfRoster) {
+    long shared = chain.epoch().sharedThrough(fetch.epoch());
     long after = Math.max(fetch.after(), slot.floor);
-    long through = Math.min(fetch.through(), chain.epoch().sharedThrough(fetch.epoch()));
-    List<Block> found =
-        consecutive(
-            slot, after, through, Math.min(fetch.enoughBytes(), EFFORT_BYTES), fetch.detail());
-    long gone = wholeThrough(slot, chain);
+    long through = Math.min(fetch.through(), shared);
+    int enoughBytes = Math.min(fetch.enoughBytes(), EFFORT_BYTES);
+    List<Block> found = consecutive(slot, after, through, enoughBytes, fetch.detail());
+    Hiding hiding =
+        Hiding.of(fetch.hiding()) instanceof Hiding it ? it.below(chain.newest()) : null;
+    long hidden = 0;
+    if (hiding != null && !found.isEmpty() && hiding.hides(found.getFirst())) {
+      hidden = after = new HiddenBlocks(this, slot, hiding).endAbove(after, through);
+      found = consecutive(slot, after, through, enoughBytes, fetch.detail());
+    }
+    long gone = Math.max(hidden, wholeThrough(slot, chain));
     Block unfiled = chain.newest();
     if (found.isEmpty()
         && fetch.known().offset() <= slot.top
-        && draft.get(LogLayout.strayKey(shard, slot.name, fetch.known())) instanceof byte[] stray) {
+        && draft.get(LogLayout.strayKey(slot.shard, slot.name, fetch.known()))
+            instanceof byte[] stray) {
       unfiled = LogLayout.block(ByteBuffer.wrap(stray));
     }
+    long floor = slot.floor;
     if (unfiled.count() > 0 && fetch.known().vouchesFor(unfiled)) {
       boolean isNext =
           found.isEmpty() ? unfiled.last() > after : unfiled.after() == found.getLast().last();
-      if (!unfiled.hasRecords()) {
+      if (isEmptied(unfiled)) {
+        floor = Math.max(floor, follows(slot, unfiled) ? unfiled.last() : 0);
+        gone = Math.max(gone, floor);
+      } else if (found.isEmpty()
+          && hiding != null
+          && (unfiled.after() <= Math.max(after, gone)
+              ? hiding.hides(unfiled)
+              : hiding.hidesAllThrough(unfiled))) {
         gone = Math.max(gone, unfiled.last());
       } else if (isNext && unfiled.after() < through) {
         found.add(unfiled);
@@ -350,7 +356,7 @@ public final class Blocks {
     }
     List<Block> blocks =
         found.stream().map(it -> fetch.keysOnly() ? it.withoutPayloads() : it).toList();
-    return new Fetched(blocks, Math.min(gone, through), isOfRoster);
+    return new Fetched(blocks, Math.min(gone, through), isOfRoster, Math.min(floor, shared));
   }
 
   /** The first filed block within a gap, or else the first stray. */
@@ -392,10 +398,10 @@ public final class Blocks {
     return isDone;
   }
 
-  void expire(LogSlot slot, Cutoff cutoff) {
-    if (slot.entry.head().chain() instanceof Chain chain && amender.catchUp(slot, chain.upkeep())) {
-      pruner.expire(slot, chain, cutoff);
-    }
+  /** See {@link Pruner#expire}. */
+  boolean expire(LogSlot slot, Chain confirmed, Cutoff cutoff) {
+    return !(slot.entry.head().chain() instanceof Chain own)
+        || (amender.catchUp(slot, own.upkeep()) && pruner.expire(slot, confirmed, cutoff));
   }
 
   void deleteNeedlessStrays(LogSlot slot) {
@@ -486,8 +492,18 @@ public final class Blocks {
   }
 
   /** Whether nothing is missing below the block. */
-  private static boolean follows(LogSlot slot, Block block) {
+  static boolean follows(LogSlot slot, Block block) {
     return block.after() <= slot.whole || block.previous() == Block.NOBODY;
+  }
+
+  /** Whether it neither has nor lacks a block below that one. */
+  private static boolean isOldest(LogSlot slot, Block block) {
+    return follows(slot, block) && slot.oldestMillis == LogSlot.NEVER;
+  }
+
+  /** Whether it has expired in the head of this seat, or of the one that this has it from. */
+  private static boolean isEmptied(Block block) {
+    return block.count() > 0 && !block.hasRecords();
   }
 
   private static boolean isOf(LogSlot slot, Epoch epoch) {

@@ -27,9 +27,10 @@ public record EntryOutline(
   public record Newest(long epoch, Mark start, Mark end, int weight) {
     /** Whether a seat that had that block in its head, or no chain, misses nothing up to this. */
     boolean continues(@Nullable Newest before) {
+      boolean isEmptied = weight == 0 && end.offset() > start.offset();
       return before == null
           ? start.author() == Block.NOBODY
-          : endsAs(before) || (epoch == before.epoch && start.equals(before.end));
+          : endsAs(before) || (epoch == before.epoch && start.equals(before.end) && !isEmptied);
     }
 
     boolean endsAs(@Nullable Newest other) {

@@ -41,7 +41,7 @@ final class LogLayout {
   /** The same, for a head whose records are counted in the row 'u'. */
   static final byte COUNTED = 3;
 
-  /** The same with {@link LogSlot#hasFirst}. */
+  /** The same. Release 0.1.0 wrote it for a log that still had its first block. */
   static final byte HAS_FIRST = 4;
 
   static final byte RUNS = Table.PILED_UP;

@@ -30,6 +30,11 @@ final class LogSlot {
   /** Blocks are deleted once they are over their limit by this part of it, so many at a time. */
   private static final int SLACK = 16;
 
+  private static final long MOST_SLACK_MILLIS = 3_600_000;
+
+  /** Its time in the index while it has amendments to apply. All other times are later. */
+  static final long TO_AMEND = 0;
+
   /**
    * A smaller last run waits in the head's row, or a quiet log would need a read for each block.
    */
@@ -57,9 +62,6 @@ final class LogSlot {
   /** The highest offset that it has ever filed. */
   long top;
 
-  /** If so, it has filed the log's first block, and has deleted none since. */
-  boolean hasFirst;
-
   /** The least time, and the least {@link Block#bytesThrough}, of the blocks that expire next. */
   long oldestMillis = NEVER;
 
@@ -71,7 +73,7 @@ final class LogSlot {
   /** Up to this offset its records have lost their payloads to a cut. */
   long cleared;
 
-  /** Until then a block is kept for its keys. It is not stored, but found out again. */
+  /** Until then its oldest block may not go. It is not stored, but found out again. */
   long notDueBefore;
 
   /** Consecutive blocks, up to its position, which end at {@link #runLast}. */
@@ -175,7 +177,6 @@ final class LogSlot {
 
   private SeatEntry read(byte[] bytes) {
     var in = new PackedInput(bytes, LogLayout.open(bytes).position());
-    hasFirst = bytes[0] == LogLayout.HAS_FIRST;
     writtenBelow = in.getLong();
     floor = in.getLong();
     whole = in.getLong();
@@ -195,11 +196,7 @@ final class LogSlot {
 
   private byte[] encoded(PackedOutput out) {
     out.begin(HEADER_BYTES + EntryLayout.mostBytes(entry) + run.position());
-    out.put(hasFirst ? LogLayout.HAS_FIRST : LogLayout.COUNTED)
-        .putLong(writtenBelow)
-        .putLong(floor)
-        .putLong(whole)
-        .putLong(top);
+    out.put(LogLayout.COUNTED).putLong(writtenBelow).putLong(floor).putLong(whole).putLong(top);
     EntryLayout.put(out.putLong(oldestMillis).putLong(oldestBytes).putLong(expiry), entry);
     if (amended != 0 || cleared != 0 || run.position() > 0) {
       out.putLong(amended).putLong(cleared).putAll(run.array(), run.arrayOffset(), run.position());
@@ -225,8 +222,13 @@ final class LogSlot {
   void addToRun(Block block) {
     run = LogLayout.put(Buffers.withRoom(run, block.weight()), block);
     runLast = block.last();
-    hasFirst |= block.previous() == Block.NOBODY && floor <= block.after();
     onKept(block);
+  }
+
+  /** Its runs up to there must be deleted. */
+  void raiseFloor(long to) {
+    floor = Math.max(floor, to);
+    whole = Math.max(whole, floor);
   }
 
   void onKept(Block block) {
@@ -257,6 +259,7 @@ final class LogSlot {
 
   /** Brings all its rows up to date, those of the indexes too. */
   void write(Draft draft, RunRows runs, Cutoff by) {
+    assert floor <= whole : "%s has a gap at %d, below its floor %d".formatted(name, whole, floor);
     if (run.position() >= LEAST_RUN_BYTES || runLast != top) {
       writeRun(runs);
     }
@@ -288,6 +291,15 @@ final class LogSlot {
     return counted == bytesInHead() && expiry <= expiry(by);
   }
 
+  /** Whether, by its own head, some of its blocks should have gone before that time. */
+  boolean isDueBefore(long millis, Cutoff by) {
+    return expiry(by) < millis;
+  }
+
+  boolean isIndexedBefore(long millis) {
+    return expiry < millis;
+  }
+
   private int bytesInHead() {
     return run.position()
         + (entry.head().chain() instanceof Chain chain ? chain.newest().records().length() : 0);
@@ -298,16 +310,18 @@ final class LogSlot {
       return NEVER;
     }
     if (Amender.hasWork(this, chain.upkeep())) {
-      return 0;
+      return TO_AMEND;
     }
+    long soonest = Math.max(TO_AMEND + 1, notDueBefore);
     Block newest = chain.newest();
     KeptLimits kept = by.keptOf(name, chain);
     if (oldestBytes <= chain.upkeep().cutBytes()
         || oldestBytes <= newest.bytesBefore() - withSlack(kept.bytes())) {
-      return notDueBefore;
+      return soonest;
     }
     long oldest = oldestMillis == NEVER && newest.hasRecords() ? newest.timeMillis() : oldestMillis;
-    return oldest == NEVER ? NEVER : Math.max(notDueBefore, oldest + withSlack(kept.millis()));
+    long age = Math.min(withSlack(kept.millis()), kept.millis() + MOST_SLACK_MILLIS);
+    return oldest == NEVER ? NEVER : Math.max(soonest, oldest + age);
   }
 
   static long withSlack(long limit) {

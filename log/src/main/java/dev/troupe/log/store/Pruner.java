@@ -1,5 +1,7 @@
 package dev.troupe.log.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Cutoff;
@@ -18,7 +20,7 @@ import java.util.function.Predicate;
 
 /** Deletes those of one stripe's {@link Blocks} that have expired, or are no longer wanted here. */
 final class Pruner {
-  /** The milliseconds until it looks again at a block that a reader has yet to get. */
+  /** The milliseconds until it looks again at a block that may not go yet. */
   private static final long SOONEST_LOOK = 10_000;
 
   private static final long LATEST_LOOK = 3_600_000;
@@ -44,31 +46,47 @@ final class Pruner {
     this.remains = remains;
   }
 
-  void expire(LogSlot slot, Chain chain, Cutoff cutoff) {
+  /**
+   * Deletes some of what has expired, and returns whether that was all.
+   *
+   * @param confirmed of the highest head among a majority, as it was after the cutoff's time
+   */
+  boolean expire(LogSlot slot, Chain confirmed, Cutoff cutoff) {
+    Chain own = requireNonNull(slot.entry.head().chain());
+    long floor = slot.floor;
+    boolean isDone = true;
+    boolean hasChanged = false;
     slot.notDueBefore = 0;
-    if (cutoff.covers(slot.name, chain, slot.oldestMillis, slot.oldestBytes)) {
-      long floor = slot.floor;
-      deleteWhile(slot, Discarding.EXPIRED, block -> mayGo(slot, chain, block, cutoff));
-      long keptUntil = slot.oldestMillis + cutoff.keptOf(slot.name, chain).millis();
+    if (cutoff.covers(slot.name, confirmed, slot.oldestMillis, slot.oldestBytes)) {
+      isDone = deleteWhile(slot, Discarding.EXPIRED, it -> mayGo(slot, confirmed, it, cutoff));
+      long keptUntil = slot.oldestMillis + cutoff.keptOf(slot.name, confirmed).millis();
       if (slot.floor > floor
           && slot.oldestMillis != LogSlot.NEVER
           && keptUntil > cutoff.millis() + LONGEST_WAIT_FOR_A_RUN) {
         trimFirstRun(slot);
       }
       stepsBack.computeIfPresent(slot.name, (_, step) -> step.after() > slot.floor ? step : null);
-      slot.whole = Math.max(slot.whole, slot.floor);
-      entries.write(slot);
+      hasChanged = true;
     }
-    Block newest = chain.newest();
+    Block newest = own.newest();
     if (slot.oldestMillis == LogSlot.NEVER
         && newest.hasRecords()
-        && cutoff.covers(slot.name, chain, newest)) {
-      if (mayGo(slot, chain, newest, cutoff)) {
-        slot.setNewest(chain, newest.withRecords(Bytes.EMPTY));
-        remains.onRecordsLeft(Discarding.EXPIRED);
-      }
-      entries.write(slot);
+        && mayGo(slot, confirmed, newest, cutoff)) {
+      slot.setNewest(own, newest.withRecords(Bytes.EMPTY));
+      slot.raiseFloor(newest.after()); // The block itself may have come to nothing.
+      remains.onRecordsLeft(Discarding.EXPIRED);
+      hasChanged = true;
     }
+    if (!hasChanged && slot.notDueBefore == 0) { // Its own head is behind a raise.
+      lookAgainLater(slot, Math.min(slot.oldestMillis, newest.timeMillis()), cutoff);
+    }
+    entries.write(slot);
+    return isDone;
+  }
+
+  private static void lookAgainLater(LogSlot slot, long writtenMillis, Cutoff cutoff) {
+    long now = Math.max(0, cutoff.millis());
+    slot.notDueBefore = now + Math.clamp((now - writtenMillis) / 16, SOONEST_LOOK, LATEST_LOOK);
   }
 
   private void trimFirstRun(LogSlot slot) {
@@ -90,13 +108,14 @@ final class Pruner {
     }
     KeptLimits kept = cutoff.keptOf(slot.name, chain);
     if (kept.keepsUnmarked(chain, block.last())) {
-      long now = Math.max(0, cutoff.millis());
-      slot.notDueBefore =
-          now + Math.clamp((now - block.timeMillis()) / 16, SOONEST_LOOK, LATEST_LOOK);
+      lookAgainLater(slot, block.timeMillis(), cutoff);
       return false;
     }
     long keyMillis = kept.keyMillis();
-    if (keyMillis > 0 && block.timeMillis() + keyMillis > cutoff.millis() && block.hasKeys()) {
+    // The floor rises over all earlier blocks too, and those that are not here may have keys.
+    if (keyMillis > 0
+        && block.timeMillis() + keyMillis > cutoff.millis()
+        && (!Blocks.follows(slot, block) || block.hasKeys())) {
       long writtenBy = writtenBy(slot.name, chain, block, keyMillis);
       if (writtenBy + keyMillis > cutoff.millis()) {
         boolean isAhead = cutoff.millis() != Cutoff.NO_TIME && writtenBy > cutoff.millis();
@@ -131,13 +150,14 @@ final class Pruner {
     slot.oldestMillis = slot.oldestBytes = LogSlot.NEVER;
     Map<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     long enough = draft.bytesTouched() + Blocks.EFFORT_BYTES;
+    var floor = new RisingFloor(slot);
     slot.scanRuns(
         draft,
         runs,
         slot.floor,
         (key, row) -> {
           boolean isTired = draft.bytesTouched() >= enough && !rows.isEmpty();
-          return raiseFloor(slot, runs.outlinesOf(row), isTired ? _ -> false : isUnwanted)
+          return floor.passes(runs.outlinesOf(row), isTired ? _ -> false : isUnwanted)
               && rows.put(key, row) == null;
         });
     boolean isDone = draft.bytesTouched() < enough || rows.isEmpty();
@@ -145,25 +165,47 @@ final class Pruner {
     rows.forEach((key, row) -> runs.delete(key, row, why));
     if (slot.oldestMillis == LogSlot.NEVER) {
       List<Block> waiting = slot.takeRun();
-      var _ = raiseFloor(slot, waiting, isUnwanted);
+      var _ = floor.passes(waiting, isUnwanted);
       waiting.stream().filter(it -> it.last() > slot.floor).forEach(slot::addToRun);
     }
-    deleteStrays(slot, stray -> stray.last() <= slot.whole || isUnwanted.test(stray));
+    Predicate<Block> goes =
+        why == Discarding.EXPIRED ? stray -> floor.reaches(stray, isUnwanted) : isUnwanted;
+    deleteStrays(slot, stray -> stray.last() <= slot.whole || goes.test(stray));
     remains.onRecordsLeft(why);
     return isDone;
   }
 
-  /** Returns whether it has got above all of the run. */
-  private static boolean raiseFloor(LogSlot slot, List<Block> run, Predicate<Block> isUnwanted) {
-    for (Block block : run) {
-      if (block.last() > slot.floor && !isUnwanted.test(block)) {
-        slot.onKept(block);
+  /** Raises a floor, and never over a block that stays. */
+  private static final class RisingFloor {
+    private final LogSlot slot;
+    private long keptAbove = Long.MAX_VALUE;
+
+    RisingFloor(LogSlot slot) {
+      this.slot = slot;
+    }
+
+    /** Returns whether it has got above all of the run. */
+    boolean passes(List<Block> run, Predicate<Block> isUnwanted) {
+      for (Block block : run) {
+        if (block.last() > slot.floor && !isUnwanted.test(block)) {
+          slot.onKept(block);
+          keptAbove = block.after();
+          return false;
+        }
+        slot.raiseFloor(block.last());
+      }
+      return true;
+    }
+
+    /** A stray may have come to nothing, so only what lies below it has surely expired. */
+    boolean reaches(Block stray, Predicate<Block> isUnwanted) {
+      if (stray.after() > keptAbove || !isUnwanted.test(stray)) {
+        keptAbove = Math.min(keptAbove, stray.after());
         return false;
       }
-      slot.floor = Math.max(slot.floor, block.last());
-      slot.hasFirst = false;
+      slot.raiseFloor(stray.after());
+      return true;
     }
-    return true;
   }
 
   void deleteStrays(LogSlot slot, Predicate<Block> isUnwanted) {
@@ -205,7 +247,6 @@ final class Pruner {
     remains.onRecordsLeft(Discarding.DROPPED);
     deleteStrays(slot, stray -> stray.last() > offset);
     Amender.doubtAbove(slot, offset);
-    slot.hasFirst = false;
     slot.floor = Math.min(slot.floor, offset);
     slot.whole = Math.min(slot.whole, offset);
     slot.top = Math.min(slot.top, offset);

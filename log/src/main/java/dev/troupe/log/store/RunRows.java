@@ -95,7 +95,6 @@ final class RunRows {
     slot.onRunChanging(key);
     delete(key, stored, Discarding.DROPPED);
     slot.whole = Math.min(slot.whole, Math.max(slot.floor, lost.getFirst().after()));
-    slot.hasFirst = false;
     gapped.add(new Gapped(slot.shard, slot.name));
   }
 

@@ -4,7 +4,8 @@ import dev.troupe.process.Bytes;
 import java.util.List;
 
 /**
- * What the cluster lets a seat delete just now.
+ * A time, and the kinds' limits at that time. A seat deletes by one only once it is confirmed, and
+ * only together with a head that a majority has given after that time.
  *
  * @param millis a time of day that most nodes' clocks have reached
  * @param rules in the order of their prefixes. A log without one keeps everything
@@ -45,5 +46,18 @@ public record Cutoff(long millis, List<Rule> rules) {
 
   public boolean covers(Bytes name, Chain chain, Block block) {
     return covers(name, chain, block.timeMillis(), block.bytesThrough());
+  }
+
+  /** What a reader who has confirmed that chain is not to be shown. */
+  public Hiding hiding(Bytes name, Chain chain) {
+    KeptLimits kept = keptOf(name, chain);
+    // Only its seats know what an amended log weighs.
+    long bytesBefore = chain.upkeep().amended() > 0 ? 0 : chain.newest().bytesBefore();
+    return new Hiding(
+        millis - kept.millis(),
+        bytesBefore,
+        kept.bytes(),
+        kept.keyMillis() > 0 ? millis - kept.keyMillis() : Long.MAX_VALUE,
+        kept.keepsUnmarked() ? chain.bookmark() : Long.MAX_VALUE);
   }
 }

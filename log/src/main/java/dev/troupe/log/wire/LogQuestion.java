@@ -12,6 +12,8 @@ public sealed interface LogQuestion {
    * @param known is acknowledged in {@code epoch}, and not below {@code through}
    * @param amended return none below this offset, unless you have applied the {@link Amendment}s up
    *     to it
+   * @param hiding pass over the blocks of this {@linkplain Hiding#packed packed} one, as if they
+   *     were gone
    */
   record Fetch(
       Bytes name,
@@ -21,7 +23,8 @@ public sealed interface LogQuestion {
       long through,
       int enoughBytes,
       Detail detail,
-      long amended)
+      long amended,
+      List<Long> hiding)
       implements LogQuestion {
     /** For one who applies the amendments itself. */
     public Fetch(
@@ -40,11 +43,12 @@ public sealed interface LogQuestion {
           through,
           enoughBytes,
           keysOnly ? Detail.OUTLINES : Detail.WHOLE,
-          0);
+          0,
+          List.of());
     }
 
     public Fetch above(long offset) {
-      return new Fetch(name, epoch, known, offset, through, enoughBytes, detail, amended);
+      return new Fetch(name, epoch, known, offset, through, enoughBytes, detail, amended, hiding);
     }
 
     public boolean keysOnly() {

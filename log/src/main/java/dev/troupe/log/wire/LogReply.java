@@ -9,19 +9,21 @@ public sealed interface LogReply {
   /**
    * To a fetch.
    *
-   * @param goneThrough the records that were asked for, up to this offset, have expired or are on
-   *     no seat
+   * @param goneThrough the records that were asked for, up to this offset, have expired, are hidden
+   *     from this reader, or are on no seat
    * @param isOfRoster whether the seat served the asker's roster
    * @param hasForgotten whether it has lost its store, and has yet to fetch all its blocks again
+   * @param floor all records up to this offset have expired for good, be they asked for or not
    */
-  record Fetched(List<Block> blocks, long goneThrough, boolean isOfRoster, boolean hasForgotten)
+  record Fetched(
+      List<Block> blocks, long goneThrough, boolean isOfRoster, boolean hasForgotten, long floor)
       implements LogReply {
-    public Fetched(List<Block> blocks, long goneThrough, boolean isOfRoster) {
-      this(blocks, goneThrough, isOfRoster, false);
+    public Fetched(List<Block> blocks, long goneThrough, boolean isOfRoster, long floor) {
+      this(blocks, goneThrough, isOfRoster, false, floor);
     }
 
     public Fetched havingForgotten(boolean has) {
-      return new Fetched(blocks, goneThrough, isOfRoster, has);
+      return new Fetched(blocks, goneThrough, isOfRoster, has, floor);
     }
   }
 

@@ -19,7 +19,7 @@ class AgreedTimeTest {
     time.beginRound();
 
     for (int node = 0; node < 5; node++) {
-      time.onTime("n" + node, new Time(0, node < 2 ? NOW + error : NOW));
+      time.onTime("n" + node, new Time(0, node < 2 ? NOW + error : NOW, 0));
 
       assertThat(time.reached()).isLessThanOrEqualTo(NOW);
       if (node >= 2) {

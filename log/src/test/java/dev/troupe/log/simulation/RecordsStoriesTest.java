@@ -14,6 +14,7 @@ import dev.troupe.log.runtime.Listed;
 import dev.troupe.log.runtime.LogRecord;
 import dev.troupe.log.runtime.Tip;
 import dev.troupe.log.store.Entries;
+import dev.troupe.log.store.Expiring;
 import dev.troupe.log.store.OpenStore;
 import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.KeptLimits;
@@ -25,7 +26,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log's records under chosen faults. */
@@ -166,22 +166,6 @@ class RecordsStoriesTest extends RecordsStories {
     assertThat(read(cluster.machine(2), log.tip())).isEqualTo(numbers(1, 3));
   }
 
-  /** S646. */
-  @ParameterizedTest
-  @CsvSource({"1, 0", "1, 1", "3, 0", "40, 2"})
-  void aCopyThatWasDeletedEarlyIsFetchedAgain(int before, int after) {
-    recordBytes = 10_000;
-    start(3);
-    HeldLog log = open(cluster.machine(0), ID);
-    post(log, before, 1);
-    deleteEarlyOn(cluster.machine(2));
-    post(log, after, 1);
-    simulation.runFor(ofSeconds(2));
-    simulation.machines().subList(0, 2).forEach(Machine::crash);
-
-    assertThat(read(cluster.machine(2), log.tip())).isEqualTo(numbers(1, before + after));
-  }
-
   private void deleteEarlyOn(Machine ahead) {
     ahead.crash();
     var store = new OpenStore(LogDisk.of(ahead), 1, 0, 0);
@@ -190,7 +174,7 @@ class RecordsStoriesTest extends RecordsStories {
     var rule =
         new Cutoff.Rule(
             Bytes.EMPTY, new KeptLimits(keptFor.toMillis(), KeptLimits.UNLIMITED), true);
-    entries.expiries().expireSome(new Cutoff(keptFor.multipliedBy(2).toMillis(), List.of(rule)));
+    Expiring.all(entries, new Cutoff(keptFor.multipliedBy(2).toMillis(), List.of(rule)));
     assertThat(entries.writeChanges().changedShards().isEmpty()).isFalse();
     store.syncRows();
     ahead.start();

@@ -10,6 +10,7 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.Tip;
 import dev.troupe.names.simulation.node.SimulatedCluster;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -211,7 +212,11 @@ class RetentionStoriesTest extends RecordsStories {
     cluster.machine(0).start();
     simulation.runFor(ofSeconds(30));
 
-    assertThat(read(cluster.machine(1), tip)).isEmpty();
+    Tip found = cluster.await(kind(cluster.machine(1)).find(List.of(ID))).getFirst().furthest();
+    assertThat(found.last()).isEqualTo(tip.last());
+    assertThat(read(cluster.machine(1), found)).isEmpty();
+    simulation.runFor(ofSeconds(3));
+    assertThat(read(cluster.machine(1), found.revealing())).isEmpty();
   }
 
   /** S830. */

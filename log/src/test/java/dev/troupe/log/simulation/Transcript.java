@@ -9,7 +9,6 @@ import dev.troupe.log.retention.RetentionTerms;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
-import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.log.wire.LogQuestion.Fetch;
@@ -184,7 +183,7 @@ final class Transcript {
   }
 
   private List<Block> read(Entries disk, int shard, long after) {
-    return disk.blocks().read(shard, fetch(after, last(), 1 << 20), Cutoff.NOTHING, true).blocks();
+    return disk.blocks().read(shard, fetch(after, last(), 1 << 20), true).blocks();
   }
 
   private Fetch fetch(long after, long through, int bytes) {

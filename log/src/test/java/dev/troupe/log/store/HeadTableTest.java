@@ -162,7 +162,7 @@ class HeadTableTest {
     store.sealAll();
     Entries entries = store.stripe(0);
     var rules = List.of(new Cutoff.Rule(name, new KeptLimits(1_000, 1_000), true));
-    entries.blocks().expire(entries.slot(0, name), new Cutoff(1L << 40, rules));
+    Expiring.log(entries, name, new Cutoff(1L << 40, rules));
     SeatEntry expired = entries.get(0, name);
     entries.writeChanges();
     entries.advance();
@@ -212,7 +212,7 @@ class HeadTableTest {
     var rules = List.of(new Cutoff.Rule(name, new KeptLimits(1_000, 1_000), true));
     afterARead.add(
         () -> {
-          entries.blocks().expire(entries.slot(0, name), new Cutoff(1L << 40, rules));
+          Expiring.log(entries, name, new Cutoff(1L << 40, rules));
           entries.writeChanges();
         });
 

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
-import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.Epoch;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.LogQuestion.Fetch;
@@ -59,7 +58,7 @@ final class Histories {
     Block newest = chain.newest();
     var fetch = new Fetch(name, chain.epoch(), newest.end(), 0, newest.last(), 1 << 20, false);
     while (fetch.after() < newest.last()
-        && all.addAll(entries.blocks().read(shard, fetch, Cutoff.NOTHING, true).blocks())) {
+        && all.addAll(entries.blocks().read(shard, fetch, true).blocks())) {
       fetch = fetch.above(all.getLast().last());
     }
     return all;

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
-import dev.troupe.log.wire.Cutoff;
-import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.log.wire.LogQuestion.Fetch;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.MemoryStorage;
@@ -62,21 +60,6 @@ class RecentRunsTest {
 
     assertThat(disk.volumes().sizes()).containsOnlyKeys(2);
     assertThat(read(entries, NAMES.getFirst(), 0)).isEqualTo(blocks(NAMES.getFirst(), 0, 10));
-  }
-
-  @Test
-  void aLogIsComparedWithOtherSeatsOnlyOnceItHasDeletedSomething() {
-    Bytes name = NAMES.getFirst();
-    post(name, 30);
-    store.sealAll();
-    assertThat(entries.blocks().list(0, Bytes.EMPTY).names().getFirst().mayHaveDeleted()).isFalse();
-
-    var rules = List.of(new Cutoff.Rule(name, new KeptLimits(1_000, 1_000), true));
-    entries.blocks().expire(entries.slot(0, name), new Cutoff(1L << 40, rules));
-    post(name, 30);
-    store.sealAll();
-
-    assertThat(entries.blocks().list(0, Bytes.EMPTY).names().getFirst().mayHaveDeleted()).isTrue();
   }
 
   @Test
@@ -150,6 +133,6 @@ class RecentRunsTest {
   }
 
   private static List<Block> read(Entries from, Bytes name, long after) {
-    return from.blocks().read(0, fetch(from, name, after), Cutoff.NOTHING, true).blocks();
+    return from.blocks().read(0, fetch(from, name, after), true).blocks();
   }
 }

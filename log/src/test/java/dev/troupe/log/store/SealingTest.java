@@ -47,7 +47,7 @@ class SealingTest {
     Entries entries = store.stripe(0);
     entries.advance();
     var rules = List.of(new Cutoff.Rule(NAME, new KeptLimits(1_000, 1_000), true));
-    entries.blocks().expire(entries.slot(0, NAME), new Cutoff(1L << 40, rules));
+    Expiring.log(entries, NAME, new Cutoff(1L << 40, rules));
     entries.writeChanges();
 
     Chain found = requireNonNull(open(disk).stripe(0).get(0, NAME).head().chain());

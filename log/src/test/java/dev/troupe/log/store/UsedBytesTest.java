@@ -47,11 +47,11 @@ class UsedBytesTest {
     var rules = List.of(new Cutoff.Rule(NAME, new KeptLimits(1_000, 1_000), true));
     assertThat(entries.usedBytes()).isZero();
 
-    entries.expiries().expireSome(new Cutoff(500, rules));
+    Expiring.all(entries, new Cutoff(500, rules));
     assertThat(entries.get(0, NAME).head()).isEqualTo(head);
     assertThat(entries.usedBytes()).isEqualTo(500);
 
-    entries.expiries().expireSome(new Cutoff(1L << 40, rules));
+    Expiring.all(entries, new Cutoff(1L << 40, rules));
     assertThat(entries.usedBytes()).isZero();
   }
 }

@@ -80,9 +80,18 @@ class VolumesTest {
     Files.delete(logs.resolve("volume-1"));
     Chain chain = requireNonNull(entries().get(0, LASTING).head().chain());
     var fetch =
-        new Fetch(LASTING, chain.epoch(), chain.newest().end(), 30, 470, 1 << 20, Detail.KEYS, 0);
+        new Fetch(
+            LASTING,
+            chain.epoch(),
+            chain.newest().end(),
+            30,
+            470,
+            1 << 20,
+            Detail.KEYS,
+            0,
+            List.of());
 
-    List<Block> found = entries().blocks().read(0, fetch, Cutoff.NOTHING, true).blocks();
+    List<Block> found = entries().blocks().read(0, fetch, true).blocks();
 
     assertThat(keysIn(found))
         .isEqualTo(keysIn(Histories.blocksThrough(LASTING, 470).subList(30, 470)));
@@ -242,7 +251,7 @@ class VolumesTest {
     post(LASTING, 500);
     tidy(NOW);
     var week = new KeptLimits(Duration.ofDays(7).toMillis(), KeptLimits.UNLIMITED);
-    entries().expiries().expireSome(new Cutoff(NOW, List.of(new Cutoff.Rule(BRIEF, week, true))));
+    Expiring.all(entries(), new Cutoff(NOW, List.of(new Cutoff.Rule(BRIEF, week, true))));
   }
 
   @Test
@@ -339,9 +348,7 @@ class VolumesTest {
   private void expireTheBriefOne() {
     tidy(NOW);
     var rule = new Cutoff.Rule(BRIEF, new KeptLimits(1_000, KeptLimits.UNLIMITED), true);
-    while (entries().expiries().expireSome(new Cutoff(NOW, List.of(rule)))) {
-      entries().writeChanges();
-    }
+    Expiring.all(entries(), new Cutoff(NOW, List.of(rule)));
     entries().writeChanges();
   }
 

@@ -279,7 +279,7 @@ final class Exports {
         OwnedTopic topic, OwnedTopic.Span span, int bytes) {
       int most = troubles.get(topic) instanceof Trouble it ? it.mostMessages() : Integer.MAX_VALUE;
       return topic
-          .read(span.after(), span.head().offset(), bytes)
+          .readRevealing(span.after(), span.head().offset(), bytes)
           .exceptionally(_ -> new TopicLog.Slice(span.after(), List.of()))
           .thenApply(
               it ->

@@ -138,7 +138,9 @@ public final class Reexport {
     var reads = new LinkedHashMap<Topic, CompletableFuture<Records>>();
     for (Topic topic : open.values()) {
       Tip tip = Objects.requireNonNull(topic.tip);
-      reads.put(topic, source.disks().logs().read(topic.id, tip, topic.after, tip.last(), bytes));
+      reads.put(
+          topic,
+          source.disks().logs().read(topic.id, tip.revealing(), topic.after, tip.last(), bytes));
     }
     var shares = new ArrayList<Share>();
     reads.forEach((topic, read) -> shares.add(decode(topic, read.join())));

@@ -106,7 +106,7 @@ final class Summaries {
         none,
         tip ->
             after < tip.last()
-                ? scan(id, tip, Math.max(0, after), Math.max(1, enoughBytes))
+                ? scan(id, tip.revealing(), Math.max(0, after), Math.max(1, enoughBytes))
                 : completedFuture(none));
   }
 
@@ -239,7 +239,7 @@ final class Summaries {
   }
 
   private MessageCensus censusOf(String id, Tip tip) {
-    MessageCensus.Pages pages = (through, count) -> readBack(id, tip, 0, through, count);
+    MessageCensus.Pages pages = (through, count) -> readBack(id, tip.revealing(), 0, through, count);
     synchronized (censuses) {
       MessageCensus last = censuses.get(id);
       MessageCensus census =

@@ -56,7 +56,10 @@ final class RevisedCluster {
 
   final TopicCluster cluster;
   final Simulation simulation;
-  private final Duration kept;
+
+  /** The age that nodes state from now on. */
+  Duration kept;
+
   private final Map<Integer, EntityTopics<Request, String>> kinds = new HashMap<>();
 
   RevisedCluster(long seed, Duration kept) {
@@ -134,8 +137,11 @@ final class RevisedCluster {
 
   /** Every record on every disk, with a character for each byte. */
   String onDisks() {
-    return simulation.machines().stream()
-        .flatMap(machine -> LogDisk.of(machine).records().stream())
+    return simulation.machines().stream().map(RevisedCluster::onDisk).collect(Collectors.joining());
+  }
+
+  static String onDisk(Machine machine) {
+    return LogDisk.of(machine).records().stream()
         .map(bytes -> new String(bytes.toArray(), ISO_8859_1))
         .collect(Collectors.joining());
   }
