@@ -28,6 +28,9 @@ public final class LogTiming {
   /** It has this long at the most. */
   public static final Duration LATEST_STALL = Duration.ofSeconds(3);
 
+  /** While the quorum itself is behind, a third seat that is no further behind keeps its pace. */
+  public static final Duration IN_PACE = Duration.ofSeconds(1);
+
   /** The longest pause before a round that was refused tries again. */
   public static final Duration SLOWEST_RETRY = Duration.ofMillis(250);
 

@@ -239,7 +239,8 @@ final class Summaries {
   }
 
   private MessageCensus censusOf(String id, Tip tip) {
-    MessageCensus.Pages pages = (through, count) -> readBack(id, tip.revealing(), 0, through, count);
+    MessageCensus.Pages pages =
+        (through, count) -> readBack(id, tip.revealing(), 0, through, count);
     synchronized (censuses) {
       MessageCensus last = censuses.get(id);
       MessageCensus census =
