@@ -86,7 +86,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The nodes could not take over the clients of a lost zone. Raise the limit on open files, or add nodes."}
       - alert: TroupePostsStopped
-        expr: sum by (job) (rate(troupe_topics_published_total[5m])) == 0 and sum by (job) (rate(troupe_topics_published_total[1h])) > 1
+        expr: sum by (job) (rate(troupe_topics_published_total[1h])) > 1 unless sum by (job) (rate(troupe_topics_published_total[5m])) > 0
         labels: {severity: critical}
         annotations: {summary: "A busy cluster has accepted nothing for five minutes. Run troupe status."}
       - alert: TroupeWritesFailing

@@ -4,7 +4,7 @@
 
 **Cause.** Every rule asked the nodes' own series. A dead node has none, and is removed before the two minutes of `TroupeNodeOutOfReach` have passed. A sum over no series is empty, and not 0.
 
-**Fix.** Three rules look back at the series that there were. `TroupeNodeDown` takes a failing target that has been a node, so it needs no job's name. `TroupeMembersLost` covers a target that discovery drops with its node, and `TroupeClusterDown` a job with no node left.
+**Fix.** Three rules look back at the series that there were. `TroupeNodeDown` takes a failing target that has been a node, so it needs no job's name. `TroupeMembersLost` covers a target that discovery drops with its node, and `TroupeClusterDown` a job with no node left. `TroupePostsStopped` takes an empty sum for 0.
 
 **Test.** `AlertsTest` runs `promtool`, also on a short restart and on another program's death.
 

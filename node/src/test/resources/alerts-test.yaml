@@ -70,3 +70,14 @@ tests:
       - {eval_time: 12m, alertname: TroupeNodeDown, exp_alerts: []}
       - {eval_time: 12m, alertname: TroupeMembersLost, exp_alerts: []}
       - {eval_time: 12m, alertname: TroupeClusterDown, exp_alerts: []}
+  - name: A busy cluster dies, and so accepts nothing
+    interval: 30s
+    input_series:
+      - {series: 'troupe_topics_published_total{job="chat", instance="n1"}', values: 0+3000x20 stale}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: TroupePostsStopped, exp_alerts: []}
+      - eval_time: 16m
+        alertname: TroupePostsStopped
+        exp_alerts:
+          - exp_labels: {job: chat, severity: critical}
+            exp_annotations: {summary: "A busy cluster has accepted nothing for five minutes. Run troupe status."}

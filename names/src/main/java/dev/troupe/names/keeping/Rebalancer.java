@@ -210,8 +210,10 @@ final class Rebalancer {
   private void planShare(Share share) {
     owed.remove(share);
     NodeId nextOwner = share.member();
+    long hosts =
+        members.stream().filter(it -> entityHost.hostSelector.hosts(it, share.kind().name)).count();
     double missing =
-        runningAnywhere(share.kind()) / members.size()
+        runningAnywhere(share.kind()) / hosts
             - entityHost.hostSelector.load(share.kind().name, node -> node.equals(nextOwner));
     // Rounded at random, so that many nodes with few processes each still give their part.
     long count =

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,6 +66,38 @@ class ShareOfAJoinerTest {
     fourth.start();
 
     story.assertThatItGetsItsShare(fourth);
+  }
+
+  /** N2573. */
+  @Test
+  void aShareIsOfTheNodesThatHostTheKind() {
+    var hosts = new HashMap<String, String>();
+    var cluster =
+        SimulatedCluster.start(
+            1,
+            6,
+            node -> {
+              String name = node.simulated().id().name();
+              if (name.equals("n0") || name.equals("n1")) {
+                node.names()
+                    .<String>keepAlive(
+                        "room",
+                        id -> {
+                          hosts.put(id, name);
+                          return (_, _) -> {};
+                        });
+              }
+            });
+    cluster.machine(1).kill();
+    cluster.simulation().runFor(ofSeconds(10));
+    for (int id = 0; id < ROOMS; id++) {
+      cluster.await(cluster.node(0).kept("room", "" + id).start(Placement.NEAR_CALLER));
+    }
+
+    cluster.machine(1).start();
+    cluster.simulation().runFor(ofSeconds(60));
+
+    assertThat(hosts.values()).filteredOn("n1"::equals).hasSizeBetween(90, 110);
   }
 
   private static final class Story {

@@ -66,6 +66,8 @@ class ReleaseLauncherTest {
     Files.writeString(Path.of(named.group(1)), "not a cache");
     assertThat(outputOf(launcher, "serve"))
         .containsPattern("AOTCache += " + Pattern.quote(named.group(1)))
+        .as("D2574: it may be of another CPU")
+        .containsPattern("AOTAdapterCaching += false .*command line")
         .as("a damaged one does not stop the JVM")
         .contains("Could not find or load main class");
 
