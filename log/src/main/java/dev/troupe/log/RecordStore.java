@@ -13,7 +13,9 @@ import java.util.concurrent.CompletableFuture;
  * java.util.concurrent.TimeoutException} if it has waited 5 s for its turn, or for its replicas,
  * which answer no read or promise after a loss of disks until an operator has accepted that. It
  * fails at once with {@link java.util.concurrent.RejectedExecutionException} if the node has {@link
- * #MAX_OPEN} calls of that sort open. Cancel a future, and nothing more is sent for it.
+ * #MAX_OPEN} calls of that sort open, and a commit also while the open ones take a 64th of the
+ * heap. Reads and promises wait until the heap has room for their answers. Cancel a future, and
+ * nothing more is sent for it.
  *
  * <p>An id has 1 to {@value dev.troupe.names.Names#MAX_LENGTH} characters. Any other is refused
  * with an {@link IllegalArgumentException}.
@@ -34,7 +36,8 @@ public interface RecordStore<S> {
   int shardOf(String id);
 
   /**
-   * Reads a majority of the record's replicas. That writes nothing, and disturbs no writer.
+   * Reads a majority of the record's replicas. That writes nothing, and disturbs no writer. Callers
+   * that wait for one record share a read that began after they had called, and so its value.
    *
    * @return fails with {@link SavedStateException} if this version cannot read the record
    */

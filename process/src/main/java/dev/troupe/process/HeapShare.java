@@ -27,6 +27,9 @@ public enum HeapShare {
   /** Durable messages on their way to disk. */
   DURABLE_WRITES(1 / 32.0, 1),
 
+  /** Records on their way to disk. Those that are read count as the unread mail of the holder. */
+  RECORD_COMMITS(1 / 64.0, 1),
+
   /** What is left for the application's own queues, such as those to its clients. */
   APPLICATION(3 / 16.0, 1),
 
@@ -43,7 +46,7 @@ public enum HeapShare {
   SUBSCRIPTIONS(1 / 16.0, 0),
 
   /** What one port holds for connections that have yet to show a right to it. */
-  STRANGERS(1 / 16.0, 0);
+  STRANGERS(3 / 64.0, 0);
 
   private final double fraction;
 

@@ -20,8 +20,8 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>A key keeps its type until it is {@link #delete deleted}. If a collection holds a type that is
  * not registered, its reads fail and its writes are refused. If it mixes two versions of a record,
- * it cannot be read in pages, nor can such an entry be subscribed to by itself. A node may have at
- * least a million subscriptions.
+ * it cannot be read in pages, nor can such an entry be subscribed to by itself. A node may have a
+ * subscription for each 4 KiB of its heap.
  */
 public interface State {
   /** The most that a key may take, in UTF-8. */

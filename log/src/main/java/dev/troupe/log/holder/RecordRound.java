@@ -25,13 +25,17 @@ public final class RecordRound extends RoundOwner {
   public interface Asker {
     boolean isWaiting();
 
+    /** The seats are about to be asked for the first time. */
+    void onTurn();
+
     /**
      * A quorum has agreed.
      *
      * @param head after a promise, it has the version with which to commit
      * @param copies how many seats have answered so
+     * @param credit to be given back once the head has been passed on
      */
-    void onAgreed(Head head, long era, int copies);
+    void onAgreed(Head head, long era, int copies, RecordLine.Credit credit);
 
     /** A read has found no settled head, or a commit has met a higher promise. */
     void onContested();
@@ -46,6 +50,9 @@ public final class RecordRound extends RoundOwner {
     COMMIT
   }
 
+  /** The allowance of a round that has no turn, and so no credit. It learns only the size. */
+  private static final int SIZE_ONLY = 1;
+
   private final LogHolder holder;
   private final String name;
   private final Bytes key;
@@ -56,7 +63,15 @@ public final class RecordRound extends RoundOwner {
   private Ballot ballot = Ballot.NONE;
   private int shard = -1;
   private long deadline;
-  private boolean hasTurn;
+  private boolean hasBegun;
+
+  /** 0 while the record's size is unknown. */
+  private int expectedBytes;
+
+  private int allowance;
+
+  /** Null unless it has a turn. */
+  private RecordLine.@Nullable Credit credit;
 
   private RecordRound(LogHolder holder, String name, Purpose purpose, Head proposed, Asker asker) {
     key = Bytes.copyOf(name.getBytes(UTF_8));
@@ -67,8 +82,11 @@ public final class RecordRound extends RoundOwner {
     this.asker = asker;
   }
 
-  public static RecordRound toRead(LogHolder holder, String name, Asker asker) {
-    return new RecordRound(holder, name, Purpose.READ, Head.NONE, asker);
+  /** {@code expectedBytes} is the size that the record last had, or 0. */
+  public static RecordRound toRead(LogHolder holder, String name, int expectedBytes, Asker asker) {
+    var read = new RecordRound(holder, name, Purpose.READ, Head.NONE, asker);
+    read.expectedBytes = expectedBytes;
+    return read;
   }
 
   public static RecordRound toPromise(LogHolder holder, String name, Asker asker) {
@@ -92,12 +110,22 @@ public final class RecordRound extends RoundOwner {
 
   /** Returns whether it has taken the turn. */
   boolean begin() {
+    if (!hasBegun) {
+      asker.onTurn();
+    }
     if (isOverdue(holder.now())) {
       asker.onGivenUp(holder.whyUnanswered(shard()));
       return false;
     }
-    hasTurn = true;
-    deadline = holder.now() + LogTiming.COMMIT.toNanos();
+    if (!hasBegun) {
+      hasBegun = true;
+      deadline = holder.now() + LogTiming.COMMIT.toNanos();
+    }
+    allowance =
+        purpose == Purpose.COMMIT
+            ? 0
+            : Math.max(line().allowance(), expectedBytes + expectedBytes / 8); // It may grow.
+    credit = line().hold(allowance);
     ask();
     return true;
   }
@@ -122,18 +150,34 @@ public final class RecordRound extends RoundOwner {
 
   @Override
   void onAgreed(LogOperation operation, Head highest, boolean headsDiffer) {
-    endTurn();
     if (purpose == Purpose.READ && headsDiffer) {
+      endTurn();
       asker.onContested();
       return;
     }
+    RecordLine.Credit forResult = line().hold(highest.state().length());
+    if (purpose != Purpose.COMMIT) {
+      line().onFound(highest.state().length());
+    }
+    endTurn();
     Head head =
         switch (purpose) {
           case READ -> highest;
           case PROMISE -> highest.with(new Version(ballot, 0));
           case COMMIT -> proposed;
         };
-    asker.onAgreed(head, holder.eraOf(shard()), round == null ? 0 : round.copies());
+    asker.onAgreed(head, holder.eraOf(shard()), round == null ? 0 : round.copies(), forResult);
+  }
+
+  @Override
+  void onTooLarge(int stateBytes) {
+    endTurn();
+    expectedBytes = stateBytes;
+    if (line() == holder.largeRecords) {
+      line().add(this);
+    } else {
+      line().addAhead(this);
+    }
   }
 
   @Override
@@ -155,8 +199,13 @@ public final class RecordRound extends RoundOwner {
       late.cancel();
       endTurn();
       asker.onGivenUp(holder.whyUnanswered(shard()));
-    } else if (!late.isWorkedOn(now)) {
+    } else if (credit != null && !late.isWorkedOn(now)) {
       endTurn(); // A group that is down must not hold up the others.
+      if (purpose != Purpose.COMMIT) {
+        late.cancel();
+        allowance = SIZE_ONLY;
+        ask();
+      }
     }
   }
 
@@ -167,10 +216,10 @@ public final class RecordRound extends RoundOwner {
   private void ask() {
     LogOperation operation =
         switch (purpose) {
-          case READ -> new LogOperation.Read(key);
+          case READ -> new LogOperation.Read(key, allowance);
           case PROMISE -> {
             ballot = holder.nextBallot();
-            yield new LogOperation.Promise(key, ballot);
+            yield new LogOperation.Promise(key, ballot, allowance);
           }
           case COMMIT -> holder.encoder.pack(key, proposed);
         };
@@ -180,13 +229,17 @@ public final class RecordRound extends RoundOwner {
   }
 
   private void endTurn() {
-    if (hasTurn) {
-      hasTurn = false;
+    if (credit instanceof RecordLine.Credit held) {
+      credit = null;
+      held.giveBack(Runnable::run);
       line().onTurnOver(this);
     }
   }
 
   private RecordLine line() {
+    if (expectedBytes > RecordLine.LARGEST_SMALL) {
+      return holder.largeRecords;
+    }
     return purpose == Purpose.READ ? holder.recordReads : holder.recordWrites;
   }
 }

@@ -21,6 +21,11 @@ abstract class RoundOwner {
 
   abstract void onAgreed(LogOperation operation, Head highest, boolean headsDiffer);
 
+  /** A quorum has answered, but some seat only with the size. That needs a limit in the request. */
+  void onTooLarge(int stateBytes) {
+    throw new IllegalStateException("A seat has held back a head that was asked for whole");
+  }
+
   abstract void onOutbid(LogOperation operation, boolean hasRival);
 
   /** The round is late. It goes on unless it is cancelled. */

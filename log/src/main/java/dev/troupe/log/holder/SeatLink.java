@@ -241,7 +241,7 @@ final class SeatLink {
   }
 
   private void onVerdict(int shard, Verdict verdict) {
-    if (verdict instanceof Verdict.NotNow) {
+    if (verdict instanceof Verdict.NotNow(int stateBytes) && stateBytes == 0) {
       long now = host.nanoTime();
       Refusal refusal = refusals.computeIfAbsent(shard, _ -> new Refusal(now));
       if (now - refusal.last > LogTiming.LATEST_STALL.toNanos()) {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,10 @@ final class LogContext {
   final LongAdder failures = new LongAdder();
   final Semaphore recordReads = new Semaphore(RecordStore.MAX_OPEN);
   final Semaphore recordWrites = new Semaphore(RecordStore.MAX_OPEN);
+
+  /** The size of the records whose commits are open. */
+  final AtomicLong committedBytes = new AtomicLong();
+
   private final Set<CompletableFuture<?>> open = ConcurrentHashMap.newKeySet();
   private volatile boolean isClosed;
   private final LogThrottle warnings = new LogThrottle(Duration.ofSeconds(10));

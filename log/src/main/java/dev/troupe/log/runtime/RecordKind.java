@@ -14,23 +14,33 @@ import dev.troupe.log.holder.RecordRound;
 import dev.troupe.log.wire.Head;
 import dev.troupe.names.resource.NameRules;
 import dev.troupe.process.Bytes;
+import dev.troupe.process.HeapShare;
 import dev.troupe.process.WorkClass;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The records of one kind. Each is the state in the head of a log that nobody holds. */
 final class RecordKind<S> implements RecordStore<S> {
+  private static final long MOST_COMMITTED = HeapShare.RECORD_COMMITS.bytes();
+
+  /** Such a commit costs no more than any open call, and their number bounds those. */
+  private static final int SMALL_BYTES = 256;
+
   private final LogContext logContext;
   private final LogHolder holder;
   private final String prefix;
   private final SavedKind<S> values;
+  private final RecordReads<S> reads;
 
   RecordKind(LogContext logContext, String kind, SavedKind<S> values) {
     this.logContext = logContext;
     this.values = values;
     holder = logContext.holder;
+    reads = new RecordReads<>(logContext);
     prefix = HeldLog.nameOf(kind, "");
   }
 
@@ -41,20 +51,19 @@ final class RecordKind<S> implements RecordStore<S> {
 
   @Override
   public CompletableFuture<RecordRead<S>> read(String id) {
-    String name = nameOf(id);
-    return new RecordCall<RecordRead<S>>(
-            logContext,
-            logContext.recordReads,
-            (head, era, _) -> new RecordRead.Settled<>(values.decode(id, head.state()), era),
-            RecordRead.Unsettled::new)
-        .start(asker -> RecordRound.toRead(holder, name, asker));
+    return reads.read(
+        nameOf(id),
+        (head, era, _) -> new RecordRead.Settled<>(values.decode(id, head.state()), era));
   }
 
   @Override
   public CompletableFuture<RecordPromise<S>> promise(String id) {
     String name = nameOf(id);
-    return this.<RecordPromise<S>>write(name, (head, era, _) -> new Promise(id, head, era))
-        .start(asker -> RecordRound.toPromise(holder, name, asker));
+    return write(
+        name,
+        0,
+        (head, era, _) -> new Promise(id, head, era),
+        asker -> RecordRound.toPromise(holder, name, asker));
   }
 
   @Override
@@ -88,14 +97,35 @@ final class RecordKind<S> implements RecordStore<S> {
     return new String(listed.entry().name().toArray(), UTF_8).substring(prefix.length());
   }
 
-  private <T> RecordCall<T> write(String name, RecordCall.Result<T> ifAgreed) {
-    return new RecordCall<>(
-        logContext,
-        logContext.recordWrites,
-        ifAgreed,
-        () -> {
-          throw new RecordFencedException(name);
-        });
+  /** The last that is let in may pass the bound, so that a record of any size can be written. */
+  private <T> CompletableFuture<T> write(
+      String name,
+      int bytes,
+      RecordCall.Result<T> ifAgreed,
+      Function<RecordRound.Asker, RecordRound> round) {
+    if (!logContext.recordWrites.tryAcquire()) {
+      return RecordCall.tooMany();
+    }
+    if (logContext.committedBytes.getAndAdd(bytes) >= MOST_COMMITTED && bytes > SMALL_BYTES) {
+      logContext.committedBytes.addAndGet(-bytes);
+      logContext.recordWrites.release();
+      return CompletableFuture.failedFuture(
+          new RejectedExecutionException(
+              "This node has commits of %d bytes open. Try again later".formatted(MOST_COMMITTED)));
+    }
+    var call =
+        new RecordCall<>(
+            logContext,
+            logContext.recordWrites,
+            ifAgreed,
+            () -> {
+              throw new RecordFencedException(name);
+            },
+            _ -> logContext.committedBytes.addAndGet(-bytes));
+    CompletableFuture<T> future = logContext.newFuture();
+    var _ = call.join(future);
+    logContext.post(round.apply(call)::enqueue);
+    return future;
   }
 
   private final class Promise implements RecordPromise<S> {
@@ -136,8 +166,11 @@ final class RecordKind<S> implements RecordStore<S> {
       values.checkSavable(id, state, holder.copiesOfRecords(), MAX_BYTES);
       Head proposed = takeBase().withState(state).withReminders(List.of());
       String name = prefix + id;
-      return write(name, this::onCommitted)
-          .start(asker -> RecordRound.toCommit(holder, name, proposed, asker));
+      return write(
+          name,
+          state.length(),
+          this::onCommitted,
+          asker -> RecordRound.toCommit(holder, name, proposed, asker));
     }
 
     /** Two heads of one version must be equal, so each version is handed out once. */

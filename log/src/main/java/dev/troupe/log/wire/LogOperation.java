@@ -10,16 +10,33 @@ public sealed interface LogOperation {
   /** About how many bytes it takes on the wire. */
   int weight();
 
-  /** Refuse all lower ballots from now on, and return the head. */
-  record Promise(Bytes name, Ballot ballot) implements LogOperation {
+  /**
+   * Refuse all lower ballots from now on, and return the head.
+   *
+   * @param mostBytes as for a {@link Read}. A seat that tells only the size promises nothing
+   */
+  record Promise(Bytes name, Ballot ballot, int mostBytes) implements LogOperation {
+    public Promise(Bytes name, Ballot ballot) {
+      this(name, ballot, 0);
+    }
+
     @Override
     public int weight() {
       return SeatEntry.OVERHEAD_BYTES + name.length();
     }
   }
 
-  /** Return the head, unless a ballot above the head's was promised. It changes nothing. */
-  record Read(Bytes name) implements LogOperation {
+  /**
+   * Return the head, unless a ballot above the head's was promised. It changes nothing.
+   *
+   * @param mostBytes of a larger state, tell only the {@linkplain Verdict.NotNow#stateBytes size}.
+   *     0 allows any
+   */
+  record Read(Bytes name, int mostBytes) implements LogOperation {
+    public Read(Bytes name) {
+      this(name, 0);
+    }
+
     @Override
     public int weight() {
       return SeatEntry.OVERHEAD_BYTES + name.length();

@@ -19,6 +19,14 @@ public sealed interface Verdict {
   /** It has promised a higher ballot. */
   record Outbid(Ballot promise) implements Verdict {}
 
-  /** It has another roster, has yet to merge, or cannot use its disk. It may have acted anyway. */
-  record NotNow() implements Verdict {}
+  /**
+   * It has another roster, has yet to merge, or cannot use its disk. It may have acted anyway.
+   *
+   * @param stateBytes if not 0, the only reason is that its state is larger than the asker takes
+   */
+  record NotNow(int stateBytes) implements Verdict {
+    public NotNow() {
+      this(0);
+    }
+  }
 }

@@ -21,6 +21,7 @@ import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.process.Behavior;
 import dev.troupe.state.disk.MemoryStorage.Condition;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -75,6 +76,51 @@ class RecordStoreStoriesTest {
     assertThat(LogDisk.of(cluster.machine(4)).entries())
         .filteredOn(entry -> entry.head().state().length() > large.length())
         .hasSize(30);
+  }
+
+  /** D2522. */
+  @Test
+  void readersOfOneRecordShareAReadThatBeganAfterTheyAsked() {
+    start(5);
+    String large = "x".repeat(200_000);
+    write(0, "ada", large);
+    simulation.runFor(ofMillis(100));
+
+    var first = IntStream.range(0, 100).mapToObj(_ -> store(1).read("ada")).toList();
+    assertThat(first.stream().map(this::valueOf))
+        .allSatisfy(it -> assertThat(it).isSameAs(valueOf(first.getFirst())).isEqualTo(large));
+
+    for (int round = 0; round < 20; round++) {
+      RecordPromise<String> promise = cluster.await(store(0).promise("ada"));
+      cluster.await(promise.commit(large));
+      var early = store(1).read("ada");
+      simulation.runFor(Duration.ofNanos(100_000L * round));
+      cluster.await(promise.commit("round " + round));
+      var late = store(1).read("ada");
+      if (cluster.await(late) instanceof RecordRead.Settled<String> found) {
+        assertThat(found.value()).isEqualTo("round " + round);
+      }
+      assertThat(early).isDone();
+    }
+  }
+
+  @Test
+  void recordsOfAnySizeAreReadAndPromisedOnceTheirGroupIsBack() {
+    start(3);
+    List<Integer> sizes = List.of(1, 600, 20_000, 70_000, 3_000_000);
+    sizes.forEach(size -> write(0, "r" + size, "x".repeat(size)));
+    sizes.forEach(size -> write(0, "p" + size, "x".repeat(size)));
+    simulation.runFor(ofMillis(500));
+    var cut = simulation.network().isolate(cluster.machine(0));
+
+    var reads = sizes.stream().map(size -> store(0).read("r" + size)).toList();
+    var promises = sizes.stream().map(size -> store(0).promise("p" + size)).toList();
+    simulation.runFor(ofMillis(1500));
+    cut.heal();
+
+    assertThat(reads.stream().map(it -> valueOf(it).length())).containsExactlyElementsOf(sizes);
+    assertThat(promises.stream().map(it -> cluster.await(it).value().length()))
+        .containsExactlyElementsOf(sizes);
   }
 
   /** D5. */

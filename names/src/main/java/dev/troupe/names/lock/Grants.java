@@ -42,13 +42,17 @@ public final class Grants {
       Object origin, String sample, boolean doubtful, Supplier<List<String>> names) {}
 
   private static final int MOST_SHARED = 4096;
+  private static final int LEAST_SHARED = 16;
   private static final int MOST_LISTED = 64;
 
   private final NamesRpc rpc;
   private final GrantedLease nobody;
   private final NameTable<Grant> table;
 
-  /** Lets names share their signed grants. To forget one costs only memory. */
+  /**
+   * Lets names share their signed grants. To forget one costs only memory, and so does keeping one
+   * whose names have gone. So it holds little more than the table does.
+   */
   private final Map<Grant, Grant> shared = new HashMap<>();
 
   /** The newest group that a holder has spoken for. */
@@ -269,7 +273,7 @@ public final class Grants {
     if (grant.signature() == null) {
       return grant;
     }
-    if (shared.size() == MOST_SHARED) {
+    if (shared.size() >= Math.min(MOST_SHARED, LEAST_SHARED + table.size())) {
       shared.clear();
     }
     return shared.computeIfAbsent(grant, _ -> grant);

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
  * on all workers meets neither at one lock nor behind one table that grows. Thread-safe.
  */
 final class Followers {
-  /** One for each 2 KiB of the heap, of which they then take about a quarter. */
-  private static final long MOST = Math.max(1_000_000, HeapShare.SUBSCRIPTIONS.bytes() / 256);
+  /** One for each 4 KiB of the heap. If no two share a value, they take a quarter of it. */
+  private static final long MOST = HeapShare.SUBSCRIPTIONS.bytes() / 256;
 
   private static final int PARTS = 64;
 

@@ -9,6 +9,7 @@ import dev.troupe.log.RecordStore;
 import dev.troupe.log.SavedStateException;
 import dev.troupe.node.Node;
 import dev.troupe.process.Context;
+import dev.troupe.process.HeapShare;
 import dev.troupe.process.Pid;
 import dev.troupe.topics.Position;
 import java.time.Duration;
@@ -23,7 +24,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,12 +44,18 @@ final class MarkWriter {
   /** A promise is kept for so long after a write, which spares the next a round trip and a sync. */
   private static final Duration PROMISE_KEPT = Duration.ofSeconds(30);
 
+  /** An erasure passes over a node that has been silent for longer, whose marks must not follow. */
+  private static final Duration TO_WRITE = Duration.ofSeconds(30);
+
   private static final int WRITES_A_CORE_AND_TICK = 50;
   private static final int MOST_OPEN = 1024;
   private static final int MOST_FAILURES = 20;
 
   /** So many marks in a record cost as much as a write. */
   private static final int MARKS_A_WRITE = 128;
+
+  /** The marks in all kept promises. Each takes about 256 bytes. */
+  private static final long MOST_KEPT = HeapShare.APPLICATION.bytes() / 6 / 256;
 
   private sealed interface Message {}
 
@@ -70,6 +79,7 @@ final class MarkWriter {
     final CompletableFuture<Void> written = new CompletableFuture<>();
     @Nullable Pid<?> origin;
     @Nullable Round round;
+    long since;
     int failures;
 
     /** Its marks share one timer too. */
@@ -80,6 +90,13 @@ final class MarkWriter {
         answer = written.copy().orTimeout(TO_ANSWER.toMillis(), TimeUnit.MILLISECONDS);
       }
       return answer.copy();
+    }
+  }
+
+  /** A promise, and what the record holds under it. */
+  private record Kept(RecordPromise<Marks> promise, Marks stored) {
+    int weight() {
+      return promise.value().byRoom().size() + stored.byRoom().size();
     }
   }
 
@@ -94,8 +111,11 @@ final class MarkWriter {
     boolean isBusy;
 
     // These belong to the process.
-    @Nullable RecordPromise<Marks> promise;
-    Marks stored = Marks.NONE;
+    @Nullable Kept kept;
+
+    /** How many marks its record last had. */
+    int size;
+
     long writes;
 
     Account(String user) {
@@ -107,6 +127,7 @@ final class MarkWriter {
   private final Function<String, CompletableFuture<Set<String>>> roomsOf;
   private final ReadMarks.Listener listener;
   private final Pid<Message> process;
+  private final LongSupplier clock;
   private final int writesATick =
       WRITES_A_CORE_AND_TICK * Runtime.getRuntime().availableProcessors();
 
@@ -124,6 +145,7 @@ final class MarkWriter {
 
   private int budget = writesATick;
   private int open;
+  private long keptMarks;
 
   MarkWriter(
       Node node,
@@ -133,6 +155,7 @@ final class MarkWriter {
     this.records = records;
     this.roomsOf = roomsOf;
     this.listener = listener;
+    clock = node::nanoTime;
     process = node.spawn(this::onMessage);
   }
 
@@ -202,6 +225,7 @@ final class MarkWriter {
     if (batch == null) {
       batch = account.waiting = new Batch();
       batch.origin = origin;
+      batch.since = clock.getAsLong();
     } else if (origin == null || !origin.equals(batch.origin)) {
       batch.origin = null;
     }
@@ -241,7 +265,10 @@ final class MarkWriter {
       case Rested(var user) -> onRested(self, user);
       case Unused(var user, long writes) -> {
         synchronized (lock) {
-          accounts.computeIfPresent(user, (_, it) -> !it.isBusy && it.writes == writes ? null : it);
+          if (accounts.get(user) instanceof Account it && !it.isBusy && it.writes == writes) {
+            accounts.remove(user);
+            var _ = takeKept(it);
+          }
         }
       }
     }
@@ -270,36 +297,48 @@ final class MarkWriter {
   }
 
   private void write(Context<Message> self, Account account, Batch batch) {
-    budget -= 1 + account.stored.byRoom().size() / MARKS_A_WRITE;
+    budget -= 1 + account.size / MARKS_A_WRITE;
     open++;
     Context.Callback<Throwable> onFailure = failure -> onFailed(self, account, batch, failure);
-    if (account.promise instanceof RecordPromise<Marks> kept) {
+    if (takeKept(account) instanceof Kept kept) {
       commit(self, account, batch, kept, onFailure);
     } else {
       budget--;
       self.onComplete(
           records.promise(account.user),
-          promise -> {
-            account.stored = promise.value();
-            commit(self, account, batch, promise, onFailure);
-          },
+          promise -> commit(self, account, batch, new Kept(promise, promise.value()), onFailure),
           onFailure);
     }
+  }
+
+  private @Nullable Kept takeKept(Account account) {
+    Kept kept = account.kept;
+    account.kept = null;
+    keptMarks -= kept == null ? 0 : kept.weight();
+    return kept;
   }
 
   private void commit(
       Context<Message> self,
       Account account,
       Batch batch,
-      RecordPromise<Marks> promise,
+      Kept before,
       Context.Callback<Throwable> onFailure) {
+    account.size = before.stored().byRoom().size();
     self.onComplete(
-        withoutLeftRooms(account.user, account.stored, account.stored.with(batch.marks))
-            .thenCompose(next -> promise.commit(next).thenApply(_ -> next)),
+        withoutLeftRooms(account.user, before.stored(), before.stored().with(batch.marks))
+            .thenCompose(
+                next ->
+                    isTooOld(batch)
+                        ? CompletableFuture.<Marks>failedFuture(
+                            new TimeoutException("The marks are too old"))
+                        : before.promise().commit(next).thenApply(_ -> next)),
         next -> {
-          account.promise = promise;
-          account.stored = next;
-          onWritten(self, account, batch);
+          if (keptMarks < MOST_KEPT) {
+            account.kept = new Kept(before.promise(), next);
+            keptMarks += account.kept.weight();
+          }
+          onWritten(self, account, batch, next.byRoom());
         },
         onFailure);
   }
@@ -313,8 +352,13 @@ final class MarkWriter {
         : roomsOf.apply(user).thenApply(next::onlyIn);
   }
 
-  private void onWritten(Context<Message> self, Account account, Batch batch) {
-    Map<String, Position> stored = account.stored.byRoom();
+  private boolean isTooOld(Batch batch) {
+    return batch.round == null && clock.getAsLong() - batch.since > TO_WRITE.toNanos();
+  }
+
+  private void onWritten(
+      Context<Message> self, Account account, Batch batch, Map<String, Position> stored) {
+    account.size = stored.size();
     end(self, account, BETWEEN_WRITES.plusMillis(stored.size() / 2), true);
     var standing = new HashMap<>(batch.marks);
     standing.entrySet().removeIf(mark -> !mark.getValue().equals(stored.get(mark.getKey())));
@@ -327,12 +371,12 @@ final class MarkWriter {
   /** The user's device on another node may be writing too, so the two must not keep in step. */
   private void onFailed(Context<Message> self, Account account, Batch batch, Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    account.promise = null;
     batch.failures = Math.min(batch.failures + 1, MOST_FAILURES);
     // A logged mark is confirmed, so only a record that can never take it is given up.
     boolean givesUp =
-        batch.failures == MOST_FAILURES
-            && (batch.round == null || cause instanceof SavedStateException);
+        isTooOld(batch)
+            || (batch.failures == MOST_FAILURES
+                && (batch.round == null || cause instanceof SavedStateException));
     Duration pause =
         cause instanceof RecordFencedException
             ? Duration.ofMillis(ThreadLocalRandom.current().nextLong(1, 10L * batch.failures))

@@ -6,6 +6,7 @@ import dev.troupe.log.RecordRead;
 import dev.troupe.log.RecordStore;
 import dev.troupe.node.Node;
 import dev.troupe.process.Pid;
+import dev.troupe.tidewire.membership.SharedReads;
 import dev.troupe.topics.Position;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,7 @@ public final class ReadMarks {
   private final RecordStore<Marks> records;
   private final MarkWriter writer;
   private final @Nullable MarkLog log;
+  private final SharedReads<Marks> confirmed = new SharedReads<>(this::readAll);
 
   /**
    * {@code roomsOf} must have every join that was done before it is called. Only if it {@code
@@ -76,12 +78,17 @@ public final class ReadMarks {
    * By room. It has each mark that was done before this call, and most that this node has taken.
    */
   public CompletableFuture<Map<String, Position>> of(String user) {
+    return confirmed.of(user).thenApply(Marks::byRoom);
+  }
+
+  /** A user may have thousands of marks, and as many others may ask for them at once. */
+  private CompletableFuture<Marks> readAll(String user) {
     Map<String, Position> unwritten = writer.unwrittenOf(user);
     return loggedOf(user)
         .thenCompose(
             logged ->
                 read(user, READS_BEFORE_SETTLING)
-                    .thenApply(marks -> marks.with(logged.byRoom()).with(unwritten).byRoom()));
+                    .thenApply(marks -> marks.with(logged.byRoom()).with(unwritten)));
   }
 
   /** The user's marks that this node has yet to write. */

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -55,6 +56,11 @@ public final class Memberships {
   private final KeepAlive<ClerkMessage> clerks;
   private final ClerkMoves moves;
   private final SpareReplay replay;
+
+  /** Each answer is a copy of the record. */
+  private final SharedReads<Stays> settled =
+      new SharedReads<>(
+          user -> clerk(user).ask(reply -> new ClerkMessage.Settle(user, reply), TO_SETTLE));
 
   /**
    * Holds no lease until {@link #start}.
@@ -128,8 +134,7 @@ public final class Memberships {
                                 ? lostIn(user) <= replayed
                                 : stays.era() == era)
                         ? CompletableFuture.completedFuture(stays.inEra(era))
-                        : clerk(user)
-                            .<Stays>ask(reply -> new ClerkMessage.Settle(user, reply), TO_SETTLE))
+                        : settled.of(user).orTimeout(TO_SETTLE.toMillis(), TimeUnit.MILLISECONDS))
             .whenComplete(
                 (stays, failure) -> {
                   if (failure == null) {

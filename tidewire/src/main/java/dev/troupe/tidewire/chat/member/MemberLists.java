@@ -5,12 +5,9 @@ import dev.troupe.state.SharedSet;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.membership.Memberships;
+import dev.troupe.tidewire.membership.SharedReads;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +33,7 @@ public final class MemberLists {
 
   final Memberships memberships;
   private final CompletableFuture<Void> backfilled = new CompletableFuture<>();
-
-  /** For each room that is being read, the requests that have come since. They share the next. */
-  private final Map<String, List<CompletableFuture<Members>>> waiting = new HashMap<>();
+  private final SharedReads<Members> lists = new SharedReads<>(this::read);
 
   public MemberLists(Memberships memberships) {
     this.memberships = memberships;
@@ -54,16 +49,7 @@ public final class MemberLists {
   }
 
   public CompletableFuture<Members> list(String room) {
-    var request = new CompletableFuture<Members>();
-    synchronized (waiting) {
-      if (waiting.putIfAbsent(room, new ArrayList<>())
-          instanceof List<CompletableFuture<Members>> others) {
-        others.add(request);
-        return request;
-      }
-    }
-    read(room, List.of(request));
-    return request;
+    return lists.of(room);
   }
 
   /** Once the homes have agreed, any of them has each change that was done before. */
@@ -79,37 +65,15 @@ public final class MemberLists {
                         it -> new Members(it.items(), all.total(), all.isComplete(), it.more())));
   }
 
-  private void read(String room, List<CompletableFuture<Members>> requests) {
+  private CompletableFuture<Members> read(String room) {
     boolean isWhole = backfilled.isDone();
-    var _ =
-        of(room)
-            .agreedExcerpt(Chat.MAX_LISTED)
-            .orTimeout(FOR_AGREEMENT.toMillis(), TimeUnit.MILLISECONDS)
-            .exceptionallyCompose(
-                _ -> of(room).excerpt(Chat.MAX_LISTED).thenApply(all -> new Agreed<>(all, false)))
-            .thenApply(
-                all ->
-                    new Members(
-                        all.value().first(), all.value().size(), isWhole && all.byAllHomes()))
-            .whenComplete(
-                (members, failure) -> {
-                  requests.forEach(
-                      failure == null
-                          ? request -> request.complete(members)
-                          : request -> request.completeExceptionally(failure));
-                  readNext(room);
-                });
-  }
-
-  private void readNext(String room) {
-    List<CompletableFuture<Members>> requests;
-    synchronized (waiting) {
-      requests = Objects.requireNonNull(waiting.remove(room));
-      if (requests.isEmpty()) {
-        return;
-      }
-      waiting.put(room, new ArrayList<>());
-    }
-    read(room, requests);
+    return of(room)
+        .agreedExcerpt(Chat.MAX_LISTED)
+        .orTimeout(FOR_AGREEMENT.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionallyCompose(
+            _ -> of(room).excerpt(Chat.MAX_LISTED).thenApply(all -> new Agreed<>(all, false)))
+        .thenApply(
+            all ->
+                new Members(all.value().first(), all.value().size(), isWhole && all.byAllHomes()));
   }
 }

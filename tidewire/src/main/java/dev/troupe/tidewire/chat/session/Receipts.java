@@ -2,6 +2,7 @@ package dev.troupe.tidewire.chat.session;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.troupe.process.HeapShare;
 import dev.troupe.process.Pid;
 import dev.troupe.process.TypeName;
 import dev.troupe.tidewire.chat.Chat;
@@ -17,6 +18,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,10 @@ public final class Receipts implements ReadMarks.Listener {
   /** For so long a room's size is taken as it was read. */
   private static final long SIZES_LAST = Duration.ofSeconds(30).toNanos();
 
+  /** The members whose marks are being read for lists. Each takes about 2 KiB meanwhile. */
+  private static final int MOST_READS =
+      Math.clamp(HeapShare.APPLICATION.bytes() / 6 / 2048, Chat.MAX_SHARING_READS, 1 << 16);
+
   /** A user's own marks, for one of its sessions. */
   @TypeName("dev.troupe.tidewire.chat.Receipts$Told")
   public record Told(Map<String, Position> marks) implements SessionMessage.Internal {}
@@ -35,6 +42,7 @@ public final class Receipts implements ReadMarks.Listener {
   private record Sizes(long readFrom, Map<String, CompletableFuture<Boolean>> isSmall) {}
 
   private final Supplier<ChatParts> parts;
+  private final Semaphore reads = new Semaphore(MOST_READS);
   private volatile @Nullable Sizes sizes;
 
   /** The parts are needed only once they have all been made. */
@@ -73,7 +81,11 @@ public final class Receipts implements ReadMarks.Listener {
         });
   }
 
-  /** The marks of those members who have one, by user. It is empty if the room is not small. */
+  /**
+   * The marks of those members who have one, by user. It is empty if the room is not small.
+   *
+   * @return fails with {@link RejectedExecutionException} while the node reads too many
+   */
   public CompletableFuture<Optional<Map<String, Position>>> of(String room) {
     return parts
         .get()
@@ -87,6 +99,10 @@ public final class Receipts implements ReadMarks.Listener {
   }
 
   private CompletableFuture<Map<String, Position>> marksOf(List<String> users, String room) {
+    if (!reads.tryAcquire(users.size())) {
+      return CompletableFuture.failedFuture(
+          new RejectedExecutionException("Too many marks are being read"));
+    }
     return Fanout.readEach(
             users,
             user ->
@@ -95,6 +111,7 @@ public final class Receipts implements ReadMarks.Listener {
                     .readMarks()
                     .of(user)
                     .thenApply(all -> Optional.ofNullable(all.get(room))))
+        .whenComplete((_, _) -> reads.release(users.size()))
         .thenApply(
             marks -> {
               var found = new HashMap<String, Position>();

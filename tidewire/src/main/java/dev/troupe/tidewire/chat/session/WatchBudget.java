@@ -1,18 +1,20 @@
 package dev.troupe.tidewire.chat.session;
 
+import dev.troupe.process.HeapShare;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Bounds the watches of all sessions on one node. Each takes one of the node's million or more
+ * Bounds the watches of all sessions on one node. Each takes a kilobyte, and one of the node's
  * subscriptions, and so does each user, which cannot run without. Sessions that ask at the same
  * moment may pass the bound by one each.
  */
 public final class WatchBudget {
-  static final int IN_ALL = 500_000;
+  /** Half of those subscriptions, and so an eighth of the heap. */
+  static final int IN_ALL = Math.clamp(HeapShare.SUBSCRIPTIONS.bytes() / 256 / 2, 0, 1 << 30);
 
   /** The rest is for each session's first watches, so that greedy ones leave some for others. */
-  static final int FOR_ANY = 400_000;
+  static final int FOR_ANY = IN_ALL / 5 * 4;
 
   static final int FIRST_WATCHES = 10;
 
