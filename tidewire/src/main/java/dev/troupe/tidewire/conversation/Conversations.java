@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +26,6 @@ public final class Conversations<E> {
 
   /** Even at six bytes of JSON for each, a page takes under half of what may wait for a client. */
   private static final int ENOUGH_CHARACTERS = 48 << 10;
-
-  /**
-   * A node has so many reads open for lists, which leaves most of its share of the disks to posts.
-   */
-  private static final int MOST_READS = 4096;
 
   /** Heads are read a shard at a time. */
   private static final int MOST_READS_OF_HEADS = 512;
@@ -49,7 +43,7 @@ public final class Conversations<E> {
   private final TopicKind<E> rooms;
   private final ReadMarks marks;
   private final ToIntFunction<E> length;
-  private final Semaphore reads = new Semaphore(MOST_READS);
+  private final ListBudget reads = new ListBudget();
 
   /** The rooms must be durable, and {@code length} gives the characters of a post. */
   public Conversations(TopicKind<E> rooms, ReadMarks marks, ToIntFunction<E> length) {
@@ -70,7 +64,7 @@ public final class Conversations<E> {
         1
             + Math.min(stays.size(), MOST_READS_OF_HEADS)
             + READS_OF_A_SUMMARY * Math.min(stays.size(), limit);
-    if (!reads.tryAcquire(cost)) {
+    if (!reads.tryTake(user, cost)) {
       return CompletableFuture.failedFuture(
           new RejectedExecutionException("Too many lists are being made"));
     }
@@ -88,7 +82,7 @@ public final class Conversations<E> {
               return fill(rest, limit, stays, read);
             })
         .thenCompose(page -> page)
-        .whenComplete((_, _) -> reads.release(cost));
+        .whenComplete((_, _) -> reads.giveBack(user, cost));
   }
 
   private CompletableFuture<Page<E>> fill(
@@ -108,14 +102,13 @@ public final class Conversations<E> {
   }
 
   private CompletableFuture<Conversation<E>> describe(
-      Place place, Stay stay, @Nullable Position mark) {
-    Position read = mark != null && mark.offset() >= stay.from().offset() ? mark : null;
+      Place place, Stay stay, @Nullable Position read) {
     if (place.timeMillis() == 0) {
       return CompletableFuture.completedFuture(new Conversation<>(place.room(), 0, null, read, 0));
     }
     return rooms
         .get(place.room())
-        .summary(read == null ? stay.from() : read, stay.history())
+        .summary(read == null ? stay.from() : Marks.later(stay.from(), read), stay.history())
         .thenApply(
             it -> {
               long millis =

@@ -7,13 +7,20 @@ import static org.awaitility.Awaitility.await;
 
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Hooks;
+import dev.troupe.tidewire.chat.Notice;
+import dev.troupe.tidewire.chat.Person;
+import dev.troupe.tidewire.chat.Request;
+import dev.troupe.tidewire.conversation.Conversation;
 import dev.troupe.topics.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,6 +31,8 @@ import tools.jackson.databind.JsonNode;
 /** Times, read marks and lists of conversations, through the protocol and the server API. */
 @SuppressWarnings("NullAway.Init")
 class ConversationsTest {
+  private static final Set<String> BARRED = new ConcurrentSkipListSet<>(Set.of("snoop"));
+
   @TempDir static Path folder;
 
   private static DurableServers servers;
@@ -38,7 +47,7 @@ class ConversationsTest {
               @Override
               public CompletableFuture<Boolean> mayList(
                   String user, String room, boolean isMember) {
-                return CompletableFuture.completedFuture(isMember && !user.equals("snoop"));
+                return CompletableFuture.completedFuture(isMember && !BARRED.contains(user));
               }
             });
     api = servers.api;
@@ -185,6 +194,81 @@ class ConversationsTest {
     snoop.first("signal");
     assertThat(reason(snoop.ask("reads", "masked"))).isEqualTo("forbidden");
     assertThat(snoop.heard("read")).isEmpty();
+  }
+
+  /** W2529. */
+  @Test
+  void norDoesOneWhoHasLostThatRight() throws InterruptedException {
+    Talker reader = servers.signIn(0, "reader", "veiled");
+    Talker former = servers.signIn(1, "former", "veiled");
+    Talker trusted = servers.signIn(1, "trusted", "veiled");
+    for (Talker each : List.of(former, trusted)) {
+      each.ask("listen", "veiled");
+      insist(each, "'type':'watch_reads'");
+    }
+    read(reader, "veiled", servers.post("veiled", "bob", "one"));
+    former.first("read");
+
+    BARRED.add("former");
+    Thread.sleep(2000); // For so long the last answer stands.
+    String second = servers.post("veiled", "bob", "two");
+    read(reader, "veiled", second);
+
+    Predicate<JsonNode> isSecond = it -> it.path("through").asString().equals(second);
+    await().atMost(PATIENCE).until(() -> trusted.heard("read").stream().anyMatch(isSecond));
+    reader.request("'type':'signal','room':'veiled','data':1");
+    former.first("signal");
+    assertThat(former.heard("read")).noneMatch(isSecond);
+  }
+
+  /** W2528. Only the sessions that are present are told. */
+  @Test
+  void aSessionIsPresentOnceItsWatchOfMarksIsDone() {
+    for (int device = 0; device < 10; device++) {
+      var eager = new Person(servers.chat(), "eager" + device);
+
+      eager.send(new Request.WatchReads(1));
+
+      eager.next(Notice.Done.class);
+      assertThat(servers.chat().presenceOf(eager.user()).read().join())
+          .containsKey(eager.session());
+    }
+  }
+
+  /** W2526. As on a node that was paused, the session has the request before the news. */
+  @Test
+  void aListHasARoomThatItsSessionHasYetToHearOf() {
+    var late = new Person(servers.chat(), "late", "old");
+    await().atMost(PATIENCE).until(() -> late.positions.containsKey("old"));
+    var pause = new CompletableFuture<Boolean>();
+    late.reading = pause;
+    servers.post("old", "bob", "hold on");
+    await().atMost(PATIENCE).until(() -> pause.getNumberOfDependents() > 0);
+
+    late.send(new Request.ListConversations(1, null, 10));
+    assertThat(api.call("PUT", "/v1/rooms/new/members/late").status()).isEqualTo(204);
+    servers.post("new", "bob", "welcome");
+    pause.complete(true);
+
+    assertThat(late.next(Notice.Conversations.class).conversations())
+        .map(Conversation::room)
+        .containsExactlyInAnyOrder("old", "new");
+  }
+
+  /** W2527. */
+  @Test
+  void aListShowsAMarkFromBeforeTheJoinAndCountsFromTheJoin() {
+    String early = servers.post("chronicle", "bob", "long ago");
+    servers.post("chronicle", "bob", "later");
+    api.call("PUT", "/v1/rooms/chronicle/members/scholar?history=all");
+    servers.post("chronicle", "bob", "today");
+    Talker scholar = servers.signIn(1, "scholar");
+    assertThat(type(read(scholar, "chronicle", early))).isEqualTo("done");
+
+    JsonNode page = list(scholar, "");
+
+    assertThat(page.at("/conversations/0/read").asString("")).isEqualTo(early);
+    assertThat(brief(page)).containsExactly("chronicle 1 today");
   }
 
   @Test

@@ -25,7 +25,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One session's read marks and lists of conversations. It runs inside the session, which makes one
@@ -39,43 +39,57 @@ final class Reading {
 
   private static final Duration AFTER_TOO_MANY_LISTS = Duration.ofMillis(200);
 
+  /** For so long the backend's word that the user may list a room, or may not, stands. */
+  private static final long A_RIGHT_LASTS = Duration.ofSeconds(2).toNanos();
+
+  private static final Duration TO_BE_PRESENT = Duration.ofSeconds(3);
+
+  private record Right(CompletableFuture<Boolean> isAllowed, long askedAt) {}
+
   private final Context<SessionMessage> self;
   private final ChatParts chat;
   private final WatchedClient client;
   private final Reader<Post> reader;
-  private final Supplier<Stays> copy;
   private final Predicate<String> trusts;
 
-  /** Marks name members, so they are for those who may list the room. It is asked once a room. */
-  private final Map<String, CompletableFuture<Boolean>> mayList = HashMap.newHashMap(1);
+  /** Marks name members, so they are for those who may list the room. */
+  private final Map<String, Right> mayList = HashMap.newHashMap(1);
 
   /** A client that has not asked for {@link Notice.Read} may not know it. */
   private boolean isWatching;
 
+  private @Nullable CompletableFuture<?> presence;
   private int openMarks;
   private int openLists;
 
-  /**
-   * {@code trusts} says whether the session's {@code copy} of the user's record holds for a room.
-   */
+  /** {@code trusts} says whether the session's copy of the user's record holds for a room. */
   Reading(
       Context<SessionMessage> self,
       ChatParts chat,
       WatchedClient client,
       Reader<Post> reader,
-      Supplier<Stays> copy,
       Predicate<String> trusts) {
     this.self = self;
     this.chat = chat;
     this.client = client;
     this.reader = reader;
-    this.copy = copy;
     this.trusts = trusts;
   }
 
-  void watch(long tag) throws Exception {
+  /** A mark is told to the sessions that are present, which a new one is not at once. */
+  void watch(long tag) {
     isWatching = true;
-    client.onNotice(new Done(tag));
+    if (presence == null || presence.isCompletedExceptionally()) {
+      presence =
+          chat.witnesses()
+              .presenceOf(client.user())
+              .track(self.pid(), true)
+              .retrying(TO_BE_PRESENT);
+    }
+    self.onComplete(
+        presence,
+        _ -> client.onNotice(new Done(tag)),
+        _ -> client.onNotice(new Refused(tag, Refusal.UNAVAILABLE)));
   }
 
   /** Another member's mark, in a room to which the session listens. */
@@ -87,8 +101,16 @@ final class Reading {
       mayList.clear();
     }
     String room = receipt.room();
+    long now = chat.nanoTime();
+    Right right =
+        mayList.compute(
+            room,
+            (_, last) ->
+                last != null && (!last.isAllowed().isDone() || now - last.askedAt() < A_RIGHT_LASTS)
+                    ? last
+                    : new Right(askWhetherItMayList(room), now));
     self.onComplete(
-        mayList.computeIfAbsent(room, this::askWhetherItMayList),
+        right.isAllowed(),
         isAllowed -> {
           if (isAllowed && isMember(room)) {
             client.onNotice(receipt);
@@ -186,24 +208,36 @@ final class Reading {
     if (!chat.keepsPosts()) {
       client.onNotice(new Refused(tag, Refusal.NOT_DURABLE));
     } else if (admitsAList(tag)) {
-      Map<String, Stay> stays = copy.get().open();
-      answer(
-          tag,
-          chat.conversations().page(client.user(), stays, request.after(), request.limit()),
-          page ->
-              isStillOwed(page, stays)
-                  ? new Notice.Conversations(tag, page.conversations(), page.next())
-                  : new Refused(tag, Refusal.UNAVAILABLE));
+      // The session's copy may lack a join that is done, since a lease covers only the ends of
+      // stays.
+      answer(tag, openStays().thenCompose(stays -> pageOf(request, stays)), it -> it);
     }
   }
 
+  private CompletableFuture<Map<String, Stay>> openStays() {
+    return chat.memberships().read(client.user()).thenApply(Stays::open);
+  }
+
+  private CompletableFuture<Answer> pageOf(
+      Request.ListConversations request, Map<String, Stay> stays) {
+    return chat.conversations()
+        .page(client.user(), stays, request.after(), request.limit())
+        .thenCompose(
+            page ->
+                openStays()
+                    .thenApply(
+                        now ->
+                            isStillOwed(page, stays, now)
+                                ? new Notice.Conversations(
+                                    request.tag(), page.conversations(), page.next())
+                                : new Refused(request.tag(), Refusal.UNAVAILABLE)));
+  }
+
   /** A page must show no post that was made after a removal was answered. */
-  private boolean isStillOwed(Conversations.Page<Post> page, Map<String, Stay> stays) {
-    Map<String, Stay> now = copy.get().open();
+  private static boolean isStillOwed(
+      Conversations.Page<Post> page, Map<String, Stay> before, Map<String, Stay> after) {
     return page.conversations().stream()
-        .allMatch(
-            it ->
-                trusts.test(it.room()) && Objects.equals(now.get(it.room()), stays.get(it.room())));
+        .allMatch(it -> Objects.equals(after.get(it.room()), before.get(it.room())));
   }
 
   private boolean admitsAList(long tag) throws Exception {

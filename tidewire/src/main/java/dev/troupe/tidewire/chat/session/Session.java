@@ -468,7 +468,7 @@ public final class Session extends Trust
 
   private void onReading(Context<SessionMessage> self, Request.OfReading request) throws Exception {
     if (reading == null) {
-      reading = new Reading(self, chat, client, reader, this::copy, this::trustsOrAsks);
+      reading = new Reading(self, chat, client, reader, this::trustsOrAsks);
     }
     switch (request) {
       case Request.WatchReads(long tag) -> reading.watch(tag);
