@@ -15,7 +15,8 @@ public interface Exporter<E> {
   /**
    * Stores a batch, and returns once it is safe. It may block. If it throws, it gets the same
    * messages again in smaller batches, so a message that it refuses holds up only its own topic. A
-   * node makes one call at a time, but calls on different nodes may overlap, even for one topic.
+   * node makes one call at a time, but calls on different nodes may overlap, even for one topic. So
+   * an old form of a message may come after its notice, and must not undo that.
    *
    * @param events of any number of topics, and in order for each. They are {@link Event.Published},
    *     or an {@link Event.Gap} for messages that were deleted before the kind had an exporter. At
@@ -24,12 +25,25 @@ public interface Exporter<E> {
   void export(List<Event<E>> events) throws Exception;
 
   /**
+   * The same, and the one that the node calls. The events stand as they are when it begins.
+   * Override it if they may leave later than that.
+   */
+  default void export(List<Event<E>> events, Originals<E> originals) throws Exception {
+    export(events);
+  }
+
+  /**
    * Takes messages that an operator has asked for with {@code bin/troupe export}. Override it if a
    * part of the export must not be repeated, such as a notification. These batches have no gaps,
    * and come between the others, so a topic's old messages can follow its new ones.
    */
   default void exportAgain(List<Event<E>> events) throws Exception {
     export(events);
+  }
+
+  /** The same, and the one that the node calls; see {@link #export(List, Originals)}. */
+  default void exportAgain(List<Event<E>> events, Originals<E> originals) throws Exception {
+    exportAgain(events);
   }
 
   /**

@@ -47,11 +47,6 @@ final class JsonObject {
     return putArray(field, objects, json::append);
   }
 
-  /** About how many characters it has. */
-  int length() {
-    return json.length();
-  }
-
   byte[] toBytes() {
     return toString().getBytes(UTF_8);
   }

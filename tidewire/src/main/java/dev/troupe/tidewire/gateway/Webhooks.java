@@ -6,20 +6,17 @@ import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.chat.Missed;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.Ruling;
+import dev.troupe.tidewire.chat.room.FairShares;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Exporter;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -56,20 +53,14 @@ public final class Webhooks implements Hooks {
   private static final Logger LOG = LoggerFactory.getLogger(Webhooks.class);
   private static final Duration TO_CHECK = Duration.ofSeconds(10);
 
-  /** An export that takes 30 s is reported as hanging. */
-  private static final Duration TO_STORE = Duration.ofSeconds(20);
-
   private static final long BETWEEN_WARNINGS = Duration.ofSeconds(10).toNanos();
 
   /** Each takes a connection. */
   private static final int MOST_OPEN_CHECKS = 1024;
 
-  /** A request has no further item once it has so many characters. */
-  private static final int ENOUGH_CHARACTERS = 256 << 10;
-
   private final WebhookCalls calls;
   private final Set<Type> types;
-  private final Semaphore openChecks = new Semaphore(MOST_OPEN_CHECKS);
+  private final FairShares openChecks = new FairShares(MOST_OPEN_CHECKS);
   private final AtomicLong warnedAt = new AtomicLong(System.nanoTime() - BETWEEN_WARNINGS);
 
   /**
@@ -84,20 +75,21 @@ public final class Webhooks implements Hooks {
 
   @Override
   public CompletableFuture<Boolean> mayJoin(String user, String room) {
-    return allows(Type.JOIN, true, () -> about(Type.JOIN, user).put("room", room));
+    return allows(Type.JOIN, user, true, () -> about(Type.JOIN, user).put("room", room));
   }
 
   @Override
   public CompletableFuture<Boolean> mayList(String user, String room, boolean isMember) {
     return allows(
         Type.LIST,
+        user,
         isMember,
         () -> about(Type.LIST, user).put("room", room).put("member", isMember));
   }
 
   @Override
   public CompletableFuture<Boolean> mayWatch(String user, String other) {
-    return allows(Type.WATCH, true, () -> about(Type.WATCH, user).put("other", other));
+    return allows(Type.WATCH, user, true, () -> about(Type.WATCH, user).put("other", other));
   }
 
   @Override
@@ -113,9 +105,12 @@ public final class Webhooks implements Hooks {
   private CompletableFuture<Boolean> mayChange(Type type, String user, Event.Published<Post> post) {
     return allows(
         type,
+        user,
         post.message().author().equals(user),
         () ->
-            about(type, user).put("room", post.topic()).putJson("post", objectOf(post).toString()));
+            about(type, user)
+                .put("room", post.topic())
+                .putJson("post", WebhookBatches.objectOf(post).toString()));
   }
 
   @Override
@@ -123,6 +118,7 @@ public final class Webhooks implements Hooks {
     return types.contains(Type.SIGNAL)
         ? allows(
             Type.SIGNAL,
+            user,
             true,
             () -> about(Type.SIGNAL, user).put("room", room).putJson("data", data))
         : Hooks.super.checkSignal(user, room, data);
@@ -134,36 +130,33 @@ public final class Webhooks implements Hooks {
       return completedFuture(Ruling.ALLOWED);
     }
     JsonObject event = about(Type.POST, post.author()).put("room", room).put("text", post.text());
-    return check(post.data() == null ? event : event.putJson("data", post.data()));
+    return check(post.author(), post.data() == null ? event : event.putJson("data", post.data()));
   }
 
   @Override
   public Optional<Exporter<Post>> exporter() {
-    Exporter<Post> exporter =
-        events -> store(Type.EXPORT, "events", events.stream().map(Outbound::eventObject).toList());
-    return types.contains(Type.EXPORT) ? Optional.of(exporter) : Optional.empty();
+    return types.contains(Type.EXPORT) ? Optional.of(new WebhookBatches(calls)) : Optional.empty();
   }
 
   @Override
   public Optional<Missed.Notifier> notifier() {
-    Missed.Notifier notifier =
-        missed -> store(Type.MISSED, "missed", missed.stream().map(Webhooks::objectOf).toList());
-    return types.contains(Type.MISSED) ? Optional.of(notifier) : Optional.empty();
+    return types.contains(Type.MISSED) ? Optional.of(new WebhookBatches(calls)) : Optional.empty();
   }
 
   private CompletableFuture<Boolean> allows(
-      Type type, boolean byDefault, Supplier<JsonObject> event) {
+      Type type, String user, boolean byDefault, Supplier<JsonObject> event) {
     return types.contains(type)
-        ? check(event.get()).thenApply(Ruling::isAllowed)
+        ? check(user, event.get()).thenApply(Ruling::isAllowed)
         : completedFuture(byDefault);
   }
 
-  private CompletableFuture<Ruling> check(JsonObject event) {
+  private CompletableFuture<Ruling> check(String user, JsonObject event) {
     CompletableFuture<byte[]> answer =
-        openChecks.tryAcquire()
-            ? calls.post(event, TO_CHECK).whenComplete((_, _) -> openChecks.release())
+        openChecks.tryTake(user, 1)
+            ? calls.post(event, TO_CHECK).whenComplete((_, _) -> openChecks.release(user, 1))
             : CompletableFuture.failedFuture(
-                new RejectedExecutionException(MOST_OPEN_CHECKS + " checks are open"));
+                new RejectedExecutionException(
+                    "Its user has its share of the " + MOST_OPEN_CHECKS + " open checks"));
     return answer
         .thenApply(Webhooks::rulingIn)
         .whenComplete(
@@ -195,33 +188,6 @@ public final class Webhooks implements Hooks {
           "A check by the webhook has failed, so its request is refused as unavailable: {}",
           cause.toString());
     }
-  }
-
-  /** One request at a time, so that each room's posts arrive in order. */
-  private void store(Type type, String field, List<JsonObject> items)
-      throws InterruptedException, ExecutionException {
-    var some = new ArrayList<JsonObject>();
-    int characters = 0;
-    for (int index = 0; index < items.size(); index++) {
-      some.add(items.get(index));
-      characters += some.getLast().length();
-      if (characters >= ENOUGH_CHARACTERS || index == items.size() - 1) {
-        calls.post(typed(type).putObjects(field, some), TO_STORE).get();
-        some.clear();
-        characters = 0;
-      }
-    }
-  }
-
-  private static JsonObject objectOf(Missed missed) {
-    return new JsonObject()
-        .put("room", missed.room())
-        .putObjects("posts", missed.posts().stream().map(Webhooks::objectOf).toList())
-        .putTexts("users", missed.users());
-  }
-
-  private static JsonObject objectOf(Event.Published<Post> post) {
-    return Outbound.withPost(new JsonObject(), post);
   }
 
   private static JsonObject about(Type type, String user) {

@@ -29,7 +29,7 @@ final class MockBackend implements AutoCloseable {
   volatile Function<JsonNode, Answer> answers = _ -> new Answer(200, "{'allow':true}");
 
   private final Queue<JsonNode> taken = new ConcurrentLinkedQueue<>();
-  private final HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+  private final HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 2048);
 
   MockBackend() throws IOException {
     server.createContext("/chat", this::serve);

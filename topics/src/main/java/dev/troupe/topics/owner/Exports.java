@@ -8,11 +8,13 @@ import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.process.time.LogThrottle;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Exporter;
+import dev.troupe.topics.Originals;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.log.TopicLog;
 import dev.troupe.topics.wire.TopicEntry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +45,8 @@ final class Exports {
   /** An exporter whose database is down fails for every topic, and is spared a flood of calls. */
   private static final Duration AFTER_A_FAILURE = Duration.ofMillis(50);
 
+  private static final Duration WITHOUT_A_LEASE = Duration.ofMillis(500);
+
   /** A topic that has failed for less is not worth telling. */
   private static final Duration TOLD_AFTER = Duration.ofSeconds(5);
 
@@ -60,7 +65,8 @@ final class Exports {
   /** One of the {@link #repeats} waits. */
   private record Again() implements Order {}
 
-  private record Repeat(List<Event<Object>> events, CompletableFuture<Boolean> done) {}
+  private record Repeat(
+      List<Event<Object>> events, Originals<Object> originals, CompletableFuture<Boolean> done) {}
 
   /** The first of what a topic has to export. */
   private record Share(OwnedTopic topic, OwnedTopic.Span span, TopicLog.Slice slice) {
@@ -81,6 +87,7 @@ final class Exports {
 
   private final String kind;
   private final OwnedKind.Parts parts;
+  private final Function<String, @Nullable OwnedTopic> owned;
   private final BriefLock lock = new BriefLock();
   private final ExportQueue<OwnedTopic> queue = new ExportQueue<>();
   private final Map<OwnedTopic, Trouble> troubles = new ConcurrentHashMap<>();
@@ -94,9 +101,10 @@ final class Exports {
   private volatile @Nullable Call call;
   private boolean isPumping;
 
-  Exports(String kind, OwnedKind.Parts parts) {
+  Exports(String kind, OwnedKind.Parts parts, Function<String, @Nullable OwnedTopic> owned) {
     this.kind = kind;
     this.parts = parts;
+    this.owned = owned;
   }
 
   synchronized void start(Class<?> type, Exporter<Object> exporter) {
@@ -111,8 +119,8 @@ final class Exports {
   }
 
   /** Has {@link Exporter#exportAgain} called between two batches. */
-  CompletableFuture<Boolean> again(List<Event<Object>> events) {
-    var repeat = new Repeat(List.copyOf(events), new CompletableFuture<>());
+  CompletableFuture<Boolean> again(List<Event<Object>> events, Originals<Object> originals) {
+    var repeat = new Repeat(List.copyOf(events), originals, new CompletableFuture<>());
     repeats.add(repeat);
     Objects.requireNonNull(pump).send(new Again());
     return repeat.done();
@@ -210,6 +218,18 @@ final class Exports {
     parts.engine().clock().after(rest.toNanos(), () -> parts.engine().execute(retry));
   }
 
+  /** Its lease was not valid, and may be again. */
+  private void lookAgainLater(OwnedTopic topic) {
+    Runnable look =
+        () ->
+            changeAndWake(
+                () -> {
+                  queue.onRested(topic);
+                  queue.add(topic);
+                });
+    parts.engine().clock().after(WITHOUT_A_LEASE.toNanos(), () -> parts.engine().execute(look));
+  }
+
   private long now() {
     return parts.engine().nanoTime();
   }
@@ -267,7 +287,10 @@ final class Exports {
     private void repeat(Repeat repeat) {
       try {
         if (!repeat.done().isDone()) {
-          exporter.exportAgain(repeat.events());
+          List<Event<Object>> events = repeat.originals().current(repeat.events());
+          if (!events.isEmpty()) {
+            exporter.exportAgain(events, repeat.originals());
+          }
         }
         repeat.done().complete(true);
       } catch (Throwable failure) {
@@ -312,12 +335,19 @@ final class Exports {
       if (handed.isEmpty()) {
         return true;
       }
-      Throwable failure = hand(events, handed);
+      var heads = new HashMap<OwnedTopic, Long>();
+      handed.forEach(it -> heads.put(it.topic(), it.span().head().offset()));
+      var originals = OwnedOriginals.of(parts, type, owned, heads);
+      Throwable failure = hand(events, handed, originals);
       if (failure == null) {
         lock.run(queue::onSuccess);
         for (Share share : handed) {
           long through = share.slice().after() + share.slice().messages().size();
           OwnedTopic topic = share.topic();
+          if (originals.hasLeftOut(topic)) {
+            lookAgainLater(topic);
+            continue;
+          }
           topic.onExported(through);
           var _ = exporter.whenSafe(topic.id()).thenRun(() -> topic.onSafe(through));
           onProgress(share.topic(), share.after(through));
@@ -333,10 +363,14 @@ final class Exports {
     }
 
     /** Whatever the exporter throws, this process must live to try again. */
-    private @Nullable Throwable hand(List<Event<Object>> events, List<Share> shares) {
+    private @Nullable Throwable hand(
+        List<Event<Object>> events, List<Share> shares, Originals<Object> originals) {
       call = new Call(shares, now());
       try {
-        exporter.export(List.copyOf(events));
+        List<Event<Object>> current = originals.current(events); // It has waited for other reads.
+        if (!current.isEmpty()) {
+          exporter.export(current, originals);
+        }
         return null;
       } catch (Throwable failure) {
         if (events.size() > 1 && batchWarnings.admits(now())) {

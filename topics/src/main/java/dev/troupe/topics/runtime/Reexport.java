@@ -1,22 +1,26 @@
 package dev.troupe.topics.runtime;
 
-import dev.troupe.log.runtime.Listed;
 import dev.troupe.log.runtime.LogRecord;
 import dev.troupe.log.runtime.Records;
 import dev.troupe.log.runtime.Tip;
+import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.topics.Event;
+import dev.troupe.topics.Originals;
 import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +43,28 @@ public final class Reexport {
   record Source(
       Summaries disks,
       Function<String, CompletableFuture<Position>> heads,
-      Function<List<Event<Object>>, CompletableFuture<Boolean>> exporter) {}
+      BiFunction<List<Event<Object>>, Originals<Object>, CompletableFuture<Boolean>> exporter,
+      TaskEngine engine) {
+    /** It has nothing for a topic that has no log. */
+    CompletableFuture<Map<String, Tip>> tipsOf(Collection<String> ids) {
+      var tips = new ConcurrentHashMap<String, Tip>();
+      return disks
+          .logs()
+          .find(List.copyOf(ids))
+          .thenCompose(
+              logs ->
+                  CompletableFuture.allOf(
+                      logs.stream()
+                          .map(
+                              log ->
+                                  disks
+                                      .tipOf(log, () -> heads.apply(log.id()))
+                                      .thenAccept(
+                                          tip -> tip.ifPresent(it -> tips.put(log.id(), it))))
+                          .toArray(CompletableFuture<?>[]::new)))
+          .thenApply(_ -> tips);
+    }
+  }
 
   /**
    * What one run has done.
@@ -104,18 +129,11 @@ public final class Reexport {
    * lost the position or its whole epoch, and given its offset again.
    */
   public long offsetOf(String id, Position position) {
-    for (Listed log : source.disks().logs().find(List.of(id)).join()) {
-      if (tipOf(log).join().orElse(null) instanceof Tip tip) {
-        long end =
-            tip.epoch() == position.epoch() ? tip.last() : tip.endOf(position.epoch()).orElse(0);
-        return Math.min(end, position.offset());
-      }
+    if (!(source.tipsOf(List.of(id)).join().get(id) instanceof Tip tip)) {
+      return 0;
     }
-    return 0;
-  }
-
-  private CompletableFuture<Optional<Tip>> tipOf(Listed log) {
-    return source.disks().tipOf(log, () -> source.heads().apply(log.id()));
+    long end = tip.epoch() == position.epoch() ? tip.last() : tip.endOf(position.epoch()).orElse(0);
+    return Math.min(end, position.offset());
   }
 
   /** Drops the topics that are done, and returns whether any is left. */
@@ -123,11 +141,10 @@ public final class Reexport {
     List<String> ids =
         open.values().stream().filter(it -> it.tip == null).map(it -> it.id).toList();
     if (!ids.isEmpty()) {
-      var tips = new LinkedHashMap<String, CompletableFuture<Optional<Tip>>>();
-      for (Listed log : source.disks().logs().find(ids).join()) {
-        tips.put(log.id(), tipOf(log));
-      }
-      tips.forEach((id, tip) -> Objects.requireNonNull(open.get(id)).tip = tip.join().orElse(null));
+      source
+          .tipsOf(ids)
+          .join()
+          .forEach((id, tip) -> Objects.requireNonNull(open.get(id)).tip = tip);
       open.values().removeIf(it -> it.tip == null || it.tip.last() <= it.after);
     }
     return !open.isEmpty();
@@ -204,9 +221,13 @@ public final class Reexport {
   private @Nullable Throwable export(List<Event<Object>> events) {
     try {
       if (!events.isEmpty()) {
+        var readAt = new HashMap<String, Long>();
+        open.values().stream()
+            .filter(it -> it.tip != null)
+            .forEach(it -> readAt.put(it.id, Objects.requireNonNull(it.tip).last()));
         source
             .exporter()
-            .apply(events)
+            .apply(events, new StoredOriginals(source, readAt))
             .orTimeout(LONGEST_CALL.toNanos(), TimeUnit.NANOSECONDS)
             .join();
       }

@@ -378,7 +378,8 @@ public final class TopicsService implements PubSub, AutoCloseable {
         new Reexport.Source(
             new Summaries(stored, type, parts),
             id -> local.relays().head(id).thenApply(HeadRequest.Reply::head),
-            owned::exportAgain));
+            owned::exportAgain,
+            parts.engine()));
     if (!isExporting.getAndSet(true)) {
       repeat(BETWEEN_REPORTS, () -> exportWatchers.forEach(it -> it.accept(stuckExports())));
     }

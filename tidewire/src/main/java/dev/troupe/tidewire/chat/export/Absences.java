@@ -12,7 +12,7 @@ import dev.troupe.tidewire.membership.Memberships;
 import dev.troupe.tidewire.stays.Stay;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Exporter;
-import dev.troupe.topics.Revision;
+import dev.troupe.topics.Originals;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,25 +63,6 @@ public final class Absences implements Exporter<Post> {
     Doubt(List<String> told) {
       this.told = new HashSet<>(told);
     }
-
-    /** Nobody may be told of a text that is gone by then. */
-    void onNotice(Event.Published<Post> notice) {
-      switch (notice.revision()) {
-        case Revision.Withdrawal(var gone) ->
-            posts.removeIf(it -> gone.contains(it.position().offset()));
-        case Revision.Clearing _ -> posts.clear();
-        case Revision.Replacement(long offset) ->
-            posts.replaceAll(it -> it.position().offset() == offset ? edited(it, notice) : it);
-        case null, default -> {}
-      }
-    }
-
-    private static Event.Published<Post> edited(
-        Event.Published<Post> post, Event.Published<Post> edit) {
-      var revision = new Revision.Replaced(edit.position().offset(), edit.timeMillis());
-      return new Event.Published<>(
-          post.topic(), post.position(), post.key(), edit.message(), post.timeMillis(), revision);
-    }
   }
 
   private final MemberLists lists;
@@ -94,6 +75,9 @@ public final class Absences implements Exporter<Post> {
 
   private final Map<String, Doubt> doubts = new ConcurrentHashMap<>();
   private long bytesInDoubt;
+
+  /** Those of the posts in doubt. */
+  private Originals<Post> earlier = Originals.unchanged();
 
   public Absences(
       Node node,
@@ -115,6 +99,11 @@ public final class Absences implements Exporter<Post> {
 
   @Override
   public void export(List<Event<Post>> events) throws Exception {
+    export(events, Originals.unchanged());
+  }
+
+  @Override
+  public void export(List<Event<Post>> events, Originals<Post> originals) throws Exception {
     var byRoom = new LinkedHashMap<String, List<Event.Published<Post>>>();
     for (Event<Post> event : events) {
       if (event instanceof Event.Published<Post> post && !post.isNotice()) {
@@ -131,15 +120,10 @@ public final class Absences implements Exporter<Post> {
         throw new StateUnavailableException(
             "The lists of the members of %s may be incomplete".formatted(rolls.keySet()));
       }
-      tell(byRoom, members);
+      tell(byRoom, members, originals);
+      earlier = originals.ofEarlierBatches();
       rolls.forEach(
           (room, roll) -> doubt(room, byRoom.getOrDefault(room, List.of()), roll.users()));
-      for (Event<Post> event : events) {
-        if (event instanceof Event.Published<Post> it
-            && doubts.get(it.topic()) instanceof Doubt doubt) {
-          doubt.onNotice(it);
-        }
-      }
     } finally {
       lock.unlock();
     }
@@ -203,7 +187,7 @@ public final class Absences implements Exporter<Post> {
                   room, roll.users().stream().filter(it -> !doubt.told.contains(it)).toList());
             }
           });
-      tell(posts, untold);
+      tell(posts, untold, earlier);
       for (String room : posts.keySet()) {
         Doubt doubt = Objects.requireNonNull(doubts.remove(room));
         bytesInDoubt -= doubt.bytes;
@@ -215,14 +199,16 @@ public final class Absences implements Exporter<Post> {
   }
 
   private void tell(
-      Map<String, List<Event.Published<Post>>> byRoom, Map<String, List<String>> members)
+      Map<String, List<Event.Published<Post>>> byRoom,
+      Map<String, List<String>> members,
+      Originals<Post> originals)
       throws Exception {
     var offline = new HashSet<String>();
     members.values().forEach(offline::addAll);
     offline.removeAll(witnesses.sessionsOf(offline).get().keySet());
     Map<String, Map<String, Long>> joins =
         Fanout.readEach(offline, user -> joinsOf(user, byRoom.keySet())).get();
-    var calls = new Calls(notifier);
+    var calls = new Calls(notifier, originals);
     for (var room : byRoom.entrySet()) {
       var joined = new LinkedHashMap<String, Long>();
       for (String user : members.getOrDefault(room.getKey(), List.of())) {
@@ -300,10 +286,12 @@ public final class Absences implements Exporter<Post> {
     private static final int ENOUGH_USERS = 50_000;
 
     private final Missed.Notifier notifier;
+    private final Originals<Post> originals;
     private final List<Missed> unsent = new ArrayList<>();
     private int users;
 
-    Calls(Missed.Notifier notifier) {
+    Calls(Missed.Notifier notifier, Originals<Post> originals) {
+      this.originals = originals;
       this.notifier = notifier;
     }
 
@@ -318,11 +306,12 @@ public final class Absences implements Exporter<Post> {
     }
 
     void flush() throws Exception {
-      if (!unsent.isEmpty()) {
-        notifier.onMissed(List.copyOf(unsent));
-        unsent.clear();
-        users = 0;
+      List<Missed> current = Missed.current(unsent, originals);
+      if (!current.isEmpty()) {
+        notifier.onMissed(current, originals);
       }
+      unsent.clear();
+      users = 0;
     }
   }
 }

@@ -6,6 +6,7 @@ import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.room.Verdicts;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Exporter;
+import dev.troupe.topics.Originals;
 import dev.troupe.topics.Position;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,7 @@ public record HookedExporter(List<Exporter<Post>> parts) implements Exporter<Pos
     hooks.exporter().ifPresent(parts::add);
     if (keepsPosts
         && Verdicts.overrides(hooks, "onPublished", String.class, Position.class, Post.class)) {
-      parts.add(events -> events.forEach(event -> tell(hooks, event)));
+      parts.add(new OneByOne(hooks));
     }
     hooks.notifier().map(absences).ifPresent(parts::add);
     return parts.isEmpty() ? Optional.empty() : Optional.of(new HookedExporter(List.copyOf(parts)));
@@ -30,17 +31,26 @@ public record HookedExporter(List<Exporter<Post>> parts) implements Exporter<Pos
 
   @Override
   public void export(List<Event<Post>> events) throws Exception {
+    export(events, Originals.unchanged());
+  }
+
+  @Override
+  public void export(List<Event<Post>> events, Originals<Post> originals) throws Exception {
     for (Exporter<Post> part : parts) {
-      part.export(events);
+      List<Event<Post>> current = originals.current(events);
+      if (!current.isEmpty()) {
+        part.export(current, originals);
+      }
     }
   }
 
   /** Nobody is notified a second time. */
   @Override
-  public void exportAgain(List<Event<Post>> events) throws Exception {
+  public void exportAgain(List<Event<Post>> events, Originals<Post> originals) throws Exception {
     for (Exporter<Post> part : parts) {
-      if (!(part instanceof Absences)) {
-        part.exportAgain(events);
+      List<Event<Post>> current = part instanceof Absences ? List.of() : originals.current(events);
+      if (!current.isEmpty()) {
+        part.exportAgain(current, originals);
       }
     }
   }
@@ -51,9 +61,27 @@ public record HookedExporter(List<Exporter<Post>> parts) implements Exporter<Pos
         parts.stream().map(part -> part.whenSafe(room)).toArray(CompletableFuture[]::new));
   }
 
-  private static void tell(Hooks hooks, Event<Post> event) {
-    if (event instanceof Event.Published<Post> post && !post.isNotice()) {
-      hooks.onPublished(post.topic(), post.position(), post.message());
+  /** It calls {@link Hooks#onPublished}, which may block for each post. */
+  private record OneByOne(Hooks hooks) implements Exporter<Post> {
+    @Override
+    public void export(List<Event<Post>> events) {
+      export(events, Originals.unchanged());
+    }
+
+    @Override
+    public void export(List<Event<Post>> events, Originals<Post> originals) {
+      for (Event<Post> event : events) {
+        for (Event<Post> current : originals.current(List.of(event))) {
+          if (current instanceof Event.Published<Post> post && !post.isNotice()) {
+            hooks.onPublished(post.topic(), post.position(), post.message());
+          }
+        }
+      }
+    }
+
+    @Override
+    public void exportAgain(List<Event<Post>> events, Originals<Post> originals) {
+      export(events, originals);
     }
   }
 }

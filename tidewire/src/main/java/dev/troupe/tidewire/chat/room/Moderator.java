@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +46,10 @@ public final class Moderator {
   private final Hooks hooks;
   private final boolean mayBlock;
   private final boolean isOn;
-  private final Semaphore waitingBytes = new Semaphore(MOST_BYTES);
+  private final FairShares waitingBytes = new FairShares(MOST_BYTES);
 
   /** A call that hangs outlasts its post. */
-  private final Semaphore blocked = new Semaphore(MOST_BYTES / OVERHEAD_BYTES);
+  private final FairShares blocked = new FairShares(MOST_BYTES / OVERHEAD_BYTES);
 
   /** Oldest first. It guards {@link #keptBytes} too. */
   private final SequencedMap<Subject, Check> kept = new LinkedHashMap<>();
@@ -71,11 +70,11 @@ public final class Moderator {
 
   /** Whether there is room for this post to wait, until {@link #onLeft}. */
   boolean letsWait(Post post) {
-    return waitingBytes.tryAcquire(weightOf(post));
+    return waitingBytes.tryTake(post.author(), weightOf(post));
   }
 
   void onLeft(Post post) {
-    waitingBytes.release(weightOf(post));
+    waitingBytes.release(post.author(), weightOf(post));
   }
 
   /** Calls for one key that overlap may each ask. Those of a room never do. */
@@ -133,12 +132,12 @@ public final class Moderator {
   }
 
   private CompletableFuture<Boolean> askInAProcess(String room, Post post) {
-    if (!blocked.tryAcquire()) {
+    if (!blocked.tryTake(post.author(), 1)) {
       return CompletableFuture.failedFuture(
           new RejectedExecutionException("Too many calls of mayPost have not returned"));
     }
     var answer = new CompletableFuture<Boolean>();
-    var _ = answer.whenComplete((_, _) -> blocked.release());
+    var _ = answer.whenComplete((_, _) -> blocked.release(post.author(), 1));
     node.spawn(
         Script.of(_ -> answer.completeAsync(() -> hooks.mayPost(room, post), Runnable::run)));
     return answer;
