@@ -11,9 +11,11 @@ import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.Rejections;
 import dev.troupe.tidewire.chat.room.Room;
 import dev.troupe.tidewire.chat.room.Standing;
+import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,25 @@ class LateStandingTest {
     var old = new Standing("cem", now.version(), now.foundAt() - PATIENCE.toNanos());
 
     assertThat(post(old, "old")).isInstanceOf(Receipt.Accepted.class);
+  }
+
+  /** W2499. */
+  @Test
+  void aUserWhoLeftAndWasThenRemovedGetsAGapForAPostThatWasEditedLater() {
+    Talker eve = servers.signIn(1, "eve", "staff");
+    Map<String, String> positions = eve.positions();
+    servers.post("staff", "boss", "Hello");
+    long number = Position.parse(servers.post("staff", "boss", "The code is 1111")).offset();
+    assertThat(type(eve.ask("leave", "staff"))).isEqualTo("done");
+    chat.backend().removeMember("eve", "staff", PATIENCE).join();
+    servers.api.call(
+        "PUT", "/v1/rooms/staff/posts/" + number, "{'text':'The code is 2222','key':'k'}");
+
+    Talker again = servers.resume(2, "eve", positions);
+
+    again.first("left");
+    assertThat(again.heard("post")).map(it -> it.path("text").asString()).containsExactly("Hello");
+    assertThat(again.heard("gap")).anyMatch(it -> it.path("lost").asBoolean());
   }
 
   /** W2493. */

@@ -56,6 +56,18 @@ class ListAndWatchHooksTest implements Hooks {
     assertThat(slowVerdict).as("the hook's own future").isNotDone();
   }
 
+  /** W2499. */
+  @Test
+  void aListThatWasAllowedToAMemberIsNotSentOnceItIsOut() {
+    Talker ada = server.signIn("ada", "slow");
+    ada.send(Map.of("type", "members", "id", 99, "room", "slow"));
+    assertThat(type(ada.ask("leave", "slow"))).isEqualTo("done");
+
+    slowVerdict.complete(true);
+
+    assertThat(reason(ada.answerTo(99))).isEqualTo("unavailable");
+  }
+
   @Test
   void aHookForbidsAWatch() {
     Talker ada = server.signIn("ada");

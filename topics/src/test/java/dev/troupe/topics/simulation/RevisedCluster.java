@@ -38,7 +38,12 @@ final class RevisedCluster {
 
   record Say(String text, Ticket ticket) implements Request {}
 
+  /** It is published after so many seconds. */
+  record Hold(String text, int seconds, Ticket ticket) implements Request {}
+
   record Replace(long offset, String text, Ticket ticket) implements Request {}
+
+  record Held(String text, int seconds, Ticket ticket) implements Request {}
 
   record Withdraw(List<Long> offsets, Ticket ticket) implements Request {}
 
@@ -207,6 +212,14 @@ final class RevisedCluster {
     public void onMessage(Context<Request> self, Request request) {
       reviser = reviser != null ? reviser : topic.reviser(self, "");
       switch (request) {
+        case Hold(var text, int seconds, var ticket) -> {
+          Duration held = Duration.ofSeconds(seconds);
+          if (!topic.answerIfRetry(ticket)) {
+            self.sendAfter(held, new Held(text, seconds, ticket));
+          }
+        }
+        case Held(var text, int seconds, var ticket) ->
+            topic.publish(text, topic.afterHolding(ticket, Duration.ofSeconds(seconds)));
         case Say(var text, var ticket) -> topic.publish(text, ticket);
         case Replace(long offset, var text, var ticket) -> reviser.replace(offset, text, ticket);
         case Withdraw(var offsets, var ticket) -> reviser.withdraw(offsets, ticket);

@@ -10,13 +10,15 @@ import dev.troupe.tidewire.chat.Rejections;
 import dev.troupe.tidewire.chat.Ruling;
 import dev.troupe.tidewire.stays.Stays;
 import dev.troupe.topics.Publisher;
+import dev.troupe.topics.Ticket;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +44,8 @@ final class Doorway {
   private static final CompletableFuture<Ruling> UNCHECKED = completedFuture(Ruling.ALLOWED);
 
   /** A request that waits. {@code madeAt} is the earliest that its ticket may have been made. */
-  private record Waiting(Room.Text request, long madeAt, CompletableFuture<Ruling> ruling) {}
+  private record Waiting(
+      Room.Text request, long madeAt, long cameAt, CompletableFuture<Ruling> ruling) {}
 
   private static final class Line {
     final Deque<Waiting> waiting = new ArrayDeque<>(1);
@@ -63,7 +66,7 @@ final class Doorway {
   private final Publisher<Post> topic;
   private final Room.Parts parts;
   private final long startedAt;
-  private final Consumer<Room.Text> enter;
+  private final BiConsumer<Room.Text, Ticket> enter;
 
   // Most rooms never have either.
   private @Nullable Map<String, Line> lines;
@@ -75,7 +78,7 @@ final class Doorway {
       Publisher<Post> topic,
       Room.Parts parts,
       long startedAt,
-      Consumer<Room.Text> enter) {
+      BiConsumer<Room.Text, Ticket> enter) {
     this.self = self;
     this.topic = topic;
     this.parts = parts;
@@ -91,12 +94,10 @@ final class Doorway {
       topic.turnAway(request.ticket());
     } else if (isClosed(request, madeAt)) {
       topic.reject(request.ticket(), FORBIDDEN);
-    } else if (!needsRuling
-        && lineOf(request.user()) == null
-        && isVouchedFor(request, madeAt, now)) {
-      enter.accept(request);
+    } else if (!needsRuling && !followsAPost(request) && isVouchedFor(request, madeAt, now)) {
+      enter.accept(request, request.ticket());
     } else if (!topic.answerIfRetry(request.ticket())) {
-      enqueue(request, madeAt, needsRuling);
+      enqueue(request, madeAt, now, needsRuling);
     }
   }
 
@@ -124,7 +125,7 @@ final class Doorway {
     }
   }
 
-  private void enqueue(Room.Text request, long madeAt, boolean needsRuling) {
+  private void enqueue(Room.Text request, long madeAt, long now, boolean needsRuling) {
     Post post = request.post();
     Moderator moderator = parts.moderator();
     Line line = lineOf(request.user()) instanceof Line earlier ? earlier : new Line();
@@ -135,7 +136,7 @@ final class Doorway {
     CompletableFuture<Ruling> ruling =
         needsRuling ? moderator.check(topic.id(), post, request.ticket().key()) : UNCHECKED;
     line.ready = CompletableFuture.allOf(line.ready, ruling);
-    line.waiting.add(new Waiting(request, madeAt, ruling));
+    line.waiting.add(new Waiting(request, madeAt, now, ruling));
     if (line.waiting.size() == 1) {
       lines = lines != null ? lines : HashMap.newHashMap(1);
       lines.put(request.user(), line);
@@ -145,31 +146,33 @@ final class Doorway {
   }
 
   private void settle(String user, Line line) {
-    while (line.waiting.peek() instanceof Waiting(var request, long madeAt, var ruling)) {
+    while (line.waiting.peek()
+        instanceof Waiting(var request, long madeAt, long cameAt, var ruling)) {
       long now = parts.node().nanoTime();
+      Ticket ticket = topic.afterHolding(request.ticket(), Duration.ofNanos(now - cameAt));
       if (!ruling.isDone()) {
         self.onComplete(ruling, _ -> settle(user, line), _ -> settle(user, line));
         return;
       } else if (isClosed(request, madeAt)) {
-        topic.reject(request.ticket(), FORBIDDEN);
+        topic.reject(ticket, FORBIDDEN);
       } else if (ruling.isCompletedExceptionally()
           || (parts.isDurable() && now - madeAt > OLDEST)) {
-        topic.reject(request.ticket(), Rejections.UNAVAILABLE);
+        topic.reject(ticket, Rejections.UNAVAILABLE);
       } else if (!ruling.resultNow().isAllowed()) {
-        topic.reject(request.ticket(), Rejections.of(ruling.resultNow()));
+        topic.reject(ticket, Rejections.of(ruling.resultNow()));
       } else if (isVouchedFor(request, madeAt, now)) {
-        enter.accept(request);
+        enter.accept(request, ticket);
       } else if (recordFor(request, line, now) instanceof Stays stays) {
         if (requireNonNull(request.standing()).holdsIn(stays, topic.id())) {
-          enter.accept(request);
+          enter.accept(request, ticket);
         } else {
-          topic.reject(request.ticket(), Rejections.UNAVAILABLE); // Its session answers the retry.
+          topic.reject(ticket, Rejections.UNAVAILABLE); // Its session answers the retry.
         }
       } else if (line.reads++ < MOST_READS) {
         read(user, line, now);
         return;
       } else {
-        topic.reject(request.ticket(), Rejections.UNAVAILABLE);
+        topic.reject(ticket, Rejections.UNAVAILABLE);
       }
       line.waiting.remove();
       line.reads = 0;
@@ -212,6 +215,10 @@ final class Doorway {
     return now - foundAt < STANDING_LASTS
         && foundAt - startedAt >= 0
         && !(doubtedAt != null && doubtedAt.get(user) instanceof Long at && at - foundAt > 0);
+  }
+
+  private boolean followsAPost(Room.Text request) {
+    return request instanceof Room.Publish && lineOf(request.user()) != null;
   }
 
   private boolean isClosed(Room.Text request, long madeAt) {

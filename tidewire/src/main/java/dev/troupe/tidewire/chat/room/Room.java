@@ -228,19 +228,20 @@ public final class Room implements Behavior<Room.Command> {
 
   private Doorway doorway(Context<Command> self) {
     if (doorway == null) {
-      doorway = new Doorway(self, topic, parts, startedAt, text -> enter(self, text));
+      doorway =
+          new Doorway(self, topic, parts, startedAt, (text, ticket) -> enter(self, text, ticket));
     }
     return doorway;
   }
 
-  private void enter(Context<Command> self, Text text) {
+  private void enter(Context<Command> self, Text text, Ticket ticket) {
     if (text instanceof Edit edit) {
-      reviser(self).replace(edit.number(), edit.post(), edit.ticket());
-    } else if (topic.publish(text.post(), text.ticket()) instanceof Receipt.Accepted accepted) {
+      reviser(self).replace(edit.number(), edit.post(), ticket);
+    } else if (topic.publish(text.post(), ticket) instanceof Receipt.Accepted accepted) {
       if (!parts.isDurable() && !accepted.repeat()) {
         parts.hooks().onPublished(topic.id(), accepted.position(), text.post());
       }
-      if (parts.moderator().isOn() && text.ticket().key() instanceof Key key) {
+      if (parts.moderator().isOn() && ticket.key() instanceof Key key) {
         parts.moderator().onPublished(topic.id(), key);
       }
     }

@@ -10,6 +10,7 @@ import dev.troupe.tidewire.chat.session.Arrears.Need;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.History;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.Revision;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -38,6 +40,9 @@ public final class Remainders {
 
   /** Has the session tell what it now can, and read on. */
   public record Next() implements SessionMessage.Internal {}
+
+  /** A page, and those of its posts that the user may get. */
+  private record Found(History<Post> page, List<Event.Published<Post>> shown) {}
 
   /** How far the reading of one stay has come. */
   private static final class Rest {
@@ -146,20 +151,48 @@ public final class Remainders {
     var after = new Position(until.epoch(), Math.max(need.after().offset(), rest.emptyThrough));
     long through = Math.min(until.offset(), after.offset() + rest.reach);
     self.onComplete(
-        chat.events(need.room(), new Position(after.epoch(), through + 1), POSTS_A_PAGE, after),
-        page -> {
+        chat.events(need.room(), new Position(after.epoch(), through + 1), POSTS_A_PAGE, after)
+            .thenCompose(page -> withoutForbiddenEdits(page, need.room(), until)),
+        found -> {
           if (mayTell(need)) {
-            onPage(rest, need, page, through - after.offset(), through, until);
+            onPage(rest, need, found, through - after.offset(), through, until);
           }
           goOn();
         },
         _ -> goOnLater());
   }
 
-  private void onPage(
-      Rest rest, Need need, History<Post> page, long asked, long through, Position until)
+  /**
+   * A user who has been removed since its leave gets no text from after its stay. The earlier text
+   * is gone, so such a post is told as a gap. The copy of the record does not show that removal.
+   */
+  private CompletableFuture<Found> withoutForbiddenEdits(
+      History<Post> page, String room, Position until) {
+    List<Event.Published<Post>> earlier =
+        page.messages().stream()
+            .filter(
+                it ->
+                    !(it.revision() instanceof Revision.Replaced(long by, _)
+                        && by > until.offset()))
+            .toList();
+    var whole = new Found(page, page.messages());
+    if (earlier.size() == page.messages().size()) {
+      return CompletableFuture.completedFuture(whole);
+    }
+    return chat.memberships()
+        .read(client.user())
+        .thenApply(
+            stays ->
+                stays.removals().stream().anyMatch(it -> it.room().equals(room))
+                    ? new Found(page, earlier)
+                    : whole);
+  }
+
+  private void onPage(Rest rest, Need need, Found found, long asked, long through, Position until)
       throws Exception {
-    rest.hasLostAny |= page.expired() || page.lost();
+    History<Post> page = found.page();
+    rest.hasLostAny |=
+        page.expired() || page.lost() || found.shown().size() < page.messages().size();
     if (page.more()) {
       rest.reach = Math.max(1, asked / 2);
     } else if (page.messages().isEmpty() && through < until.offset()) {
@@ -168,7 +201,7 @@ public final class Remainders {
       rest.reach = rest.emptyThrough == 0 ? unread : Math.max(1, unread / 2);
       rest.emptyThrough = through;
     } else {
-      for (Event.Published<Post> post : page.messages()) {
+      for (Event.Published<Post> post : found.shown()) {
         client.awaitCapacity();
         arrears.deliver(need, post);
       }

@@ -531,7 +531,13 @@ public final class Session extends Trust
           if (allowed) {
             self.onComplete(
                 chat.memberLists().page(room, request.after(), request.limit()),
-                found -> client.onNotice(found.toNotice(tag)),
+                found -> {
+                  if (isMember && !isMember(room)) { // It was allowed as a member.
+                    refuse(tag, Refusal.UNAVAILABLE);
+                  } else {
+                    client.onNotice(found.toNotice(tag));
+                  }
+                },
                 unavailable);
           } else if (isMember) {
             refuse(tag, Refusal.FORBIDDEN);
