@@ -39,16 +39,8 @@ class RepeatedExportTest {
   @Test
   void aMessageThatIsWithdrawnAfterItWasReadDoesNotLeave(@TempDir Path folder) {
     try (var nodes = new InJvmCluster()) {
-      nodes.init(folder, 1).startAll(builder -> builder.messages(Request.class));
-      Node node = nodes.getLast();
-      EntityTopics<Request, String> rooms =
-          node.durableTopics(
-              "room",
-              String.class,
-              RepeatedExportTest::room,
-              KeepAliveOptions.DEFAULT.withStartOnDemand(),
-              Durability.DEFAULT);
-      rooms.export(new SlowArchive());
+      nodes.init(folder, 3).startAll(builder -> builder.messages(Request.class));
+      EntityTopics<Request, String> rooms = nodes.stream().map(this::declare).toList().getFirst();
       nodes.awaitReady(PATIENCE);
       accepted(rooms, "kept", 0);
       long secret = accepted(rooms, "secret", 0);
@@ -64,6 +56,18 @@ class RepeatedExportTest {
       assertThat(export).succeedsWithin(PATIENCE).matches(it -> it.status() == 0);
       assertThat(sent).contains("kept").doesNotContain("secret");
     }
+  }
+
+  private EntityTopics<Request, String> declare(Node node) {
+    EntityTopics<Request, String> rooms =
+        node.durableTopics(
+            "room",
+            String.class,
+            RepeatedExportTest::room,
+            KeepAliveOptions.DEFAULT.withStartOnDemand(),
+            Durability.DEFAULT);
+    rooms.export(new SlowArchive());
+    return rooms;
   }
 
   private static Behavior<Request> room(Publisher<String> topic) {
