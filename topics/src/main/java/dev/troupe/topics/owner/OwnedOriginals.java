@@ -77,7 +77,9 @@ final class OwnedOriginals extends Rereading {
       if (topic.span() instanceof OwnedTopic.Span span) {
         Pages pages =
             (after, through) ->
-                topic.read(after, through, BYTES_A_READ).thenApply(it -> open(id, span, it));
+                topic
+                    .readRevealing(after, through, BYTES_A_READ)
+                    .thenApply(it -> open(id, span, it));
         looks.put(id, new Look(topic.lastNotice(), span.head().offset(), pages));
       } else if (batch != null) {
         batch.remove(id);

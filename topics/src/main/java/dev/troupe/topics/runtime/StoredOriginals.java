@@ -49,7 +49,7 @@ final class StoredOriginals extends Rereading {
         source
             .disks()
             .logs()
-            .read(id, tip, after, through, BYTES_A_READ)
+            .read(id, tip.revealing(), after, through, BYTES_A_READ)
             .thenApply(it -> open(id, tip, it));
   }
 
