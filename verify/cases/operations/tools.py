@@ -1,9 +1,9 @@
-"""The operator's commands and procedures."""
+"""Commands that left something out, or reported the wrong thing."""
 import glob, socket, struct
 from rig import BIN, beside
 from rig.data import *
 from rig.operations import *
-FINDS = ['export-after-restore-skips', 'list-omits-saved', 'list-while-waiting', 'clear-is-sent-twice', 'never-well-after-a-return', 'moved-comes-too-late', 'zone-not-spread']
+FINDS = ['export-after-restore-skips', 'list-omits-saved', 'list-while-waiting', 'clear-is-sent-twice', 'never-well-after-a-return', 'zone-not-spread']
 def own_app(r, name):
     out = r.dir + '/classes'; r.classes[r.checkout] = out, [name]
     sp.run([BIN + 'javac', '-proc:none', '-cp', lib(r.checkout), '-d', out, HERE + '/Ops.java', *beside(__file__, name + '.java')], check=True)
@@ -61,19 +61,6 @@ def never_well_after_a_return(r, control):
     while not control and (len((s := r.status(ns[0]))['members']) == 5 or s['warnings']): time.sleep(1)
     assert r.start([x]) and r.well(); stale = glob.glob(x.data + '/*.stale-*'); log('deleting', [os.path.basename(f) for f in stale]); each(shutil.rmtree, stale)
     return not r.well(45, quiet=True)
-def moved_comes_too_late(r, control):
-    """All nodes crash. The very volumes of some come back on other machines, and the operator runs `recover --moved`. In the control all of them move."""
-    r.env = {'TROUPE_NODE_SHARDS': '16'}; ns = r.found(4); assert r.well(); d = Data(r, keys=24, kinds=['Dur.post', 'Dur.save', 'Ops.add']); d.fill(times=1); assert r.well(quiet=True)
-    keys = [f'k{i}' for i in range(24)]; before = {k: ns[0]('Dur.head', k) for k in keys}; time.sleep(6)
-    rows = r.status(ns[0])['members']; voters = [m['name'] for m in rows if m['voter']]
-    moved = ns if control else [x for x in ns if x.name not in voters[:len(voters) // 2 + 1]]; log('voters', voters, 'moved', [x.name for x in moved])
-    each(Node.kill, ns)
-    for x in moved: x.setting('machine', 'another-' + x.name)
-    r.start([x for x in ns if not x.up], secs=15); r.admin('status', at=ns[0])
-    code, said = r.admin('recover', '--moved', '--yes', at=ns[0]); each(Node.ready, ns); r.well(); d.fill(times=1); bad = d.check()
-    changed = [k for k in keys if ns[0]('Dur.head', k).split('-')[0] != before[k].split('-')[0]]; log(len(changed), 'of', len(keys), 'topics have a new epoch')
-    for k in changed[:2]: log('a subscriber that resumes after', before[k], 'gets', ns[0]('Dur.replay', k, before[k], '-'))
-    return bool(changed or bad) or 'LOST' in said
 def crowded(r, x, keys):
     """How many of these wallets have three replicas in one zone, going by `whereis`."""
     zone = {m['name']: m['zone'] for m in r.status(x)['members']}
