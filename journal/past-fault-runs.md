@@ -3,7 +3,7 @@
 The newest runs are in [the journal](../journal/checking-forwarders-and-detours.md#the-runs). Those below are older.
 
 At `b6d330cc`, three fresh seeds of `bin/verify faults` and 5,060 fresh runs of the simulator passed, and so did [two outside checkers](../journal/checking-the-fixes-from-outside.md). Two slightly earlier runs on saturated cores missed deadlines,
-and [some full-size workloads fail their audit](past-benchmark-runs.md#what-the-fixes-cost). The [known issues](../docs/known-issues.md) say where a promise is still broken. Power loss and separate machines were not tried on this code.
+and [some full-size workloads fail their audit](past-benchmark-runs.md#what-the-fixes-cost). The [known issues](../README.md#known-issues) say where a promise is still broken. Power loss and separate machines were not tried on this code.
 
 At `c786b89c`, 21,560 fresh runs of the simulator had two violations. Both are mended: one was [the check's](../journal/bugs/N18-the-check-of-p3-uses-the-wrong-view.md),
 and one [the system's](../journal/bugs/N10-an-old-view-calls-a-held-name-vacant.md).

@@ -31,7 +31,7 @@ settings: {}
 env: []
 javaOptions: -XX:InitialRAMPercentage=60 -XX:MaxRAMPercentage=60 -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages -XX:+ExitOnOutOfMemoryError -XX:+UseCompactObjectHeaders
 
-# Set no limit on the CPU: a node that is throttled for 2.5 s loses its names.
+# Set no limit on the CPU: a node that is throttled for 2 s loses its names.
 resources:
   requests: {cpu: 2, memory: 4Gi}
   limits: {memory: 4Gi}

@@ -26,3 +26,5 @@ So a call whose request is its bare pid now fails at a generic reply, in the cal
 
 **Cost.** Twenty bytes for a field with a mark. A call takes one more reference, and walks through a reply that is a collection. An interface within a marked pid's type needs a `@TypeName` to be renamed.
 A send by name looks its class up in a `ClassValue`. Programs that sent such messages by name must wrap them.
+
+**Still open.** What is left is a known issue, and `BareCollectionsTest#norDoesAProcessThatSendsItsOwnBarePid` is marked for it.

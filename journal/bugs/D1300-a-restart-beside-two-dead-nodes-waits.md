@@ -11,3 +11,5 @@
 **Not built.** After an orderly stop, the folder's mark shows that it is as its last start left it, and the seat could vote at once. It would have to record in which shards it voted. That would not help after a crash, and `status` already advises against a restart while nodes are missing.
 
 **Test.** `LostZoneStoriesTest#aRestartBesideALostZoneWaitsUntilAnOperatorGivesThatUp`, and `itNeedsNoOperatorOnceEachGroupHasReplacedOneSeat`.
+
+**Still open.** What is left is a known issue, and `LostZoneStoriesTest#aNodeThatRestartsOnItsOwnDiskIsNoFurtherLoss` is marked for it.

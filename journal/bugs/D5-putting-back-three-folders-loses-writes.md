@@ -63,3 +63,5 @@ The false alarm of [D610](D610-volumes-that-move-begin-a-new-epoch.md) now needs
 `FormerMembersTest#aRollbackOfThreeBeyondACutLooksLikeTheirCrash` runs both stories. Each ends with an empty value that is `byAllHomes`, and with no loss on record.
 
 A fourth copy before the acknowledgement breaks step 1. A fourth copy after it could pass the marked test, which has no cut, but leaves this story as it is. A counter in hardware that no rollback touches would notice the loss, but not undo it. None of these was built.
+
+**Still open.** What is left is a known issue, and `FormerMembersTest#aWriteThatSuchARollbackHasLostIsNotReadAsAbsent` is marked for it.

@@ -9,3 +9,5 @@
 **Fix.** A moved volume and a snapshot of it look the same. To trust them would let restored snapshots give positions again within one epoch, in silence, which is worse than a needless gap. So an operator says which they are, with `recover --moved`. A start that has not been admitted then shows the same evidence as after an orderly stop, but only if its folder has run the last start and its store has not changed since. It stays in doubt about its last writes, as after any crash.
 
 **Tests.** `CopiesStoriesTest#soundVolumesThatComeBackOnOtherMachinesKeepTheEpoch` was marked. Its operator now gives that word in place of `confirm`, since no node can pass it otherwise. `RecoverTest` has both cases on real nodes.
+
+**Still open.** What is left is a known issue, and `CopiesStoriesTest#soTheyDoThoughNobodySaysThatTheyHaveMoved` is marked for it.

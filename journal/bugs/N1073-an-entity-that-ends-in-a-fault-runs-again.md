@@ -21,3 +21,5 @@ After 3.5 s from the end, or at a failure, watchers get `NAME_LOST`. That deadli
 **Test.** `ConfirmedEndsTest` lets a cut, a crash, a crash of all and a close meet 120 ends that lie 1 ms apart. It replaces the marked `StayingStoppedTest#andIfTheirNodeHasJustBeenCutOff`, which asked for the impossible.
 
 **Cost.** Such a `Down` comes one durable write later, and two if the entity ends at its first message. With fewer than three nodes in reach, every such end is signalled as `NAME_LOST`.
+
+**Still open.** What is left is a known issue, and `ConfirmedEndsTest#oneThatEndsJustAfterItsNodeIsCutOffDoesNotRunAgain` is marked for it.

@@ -13,3 +13,5 @@
 **Not chosen.** To wait while anything is heard from the peer would be late by a slow link's delay.
 
 **Test.** `OrderStoriesTest#aWarningThatCameLateHidesNoTrueReasonOnceTheStreamHasCaughtUp` failed without the fix. The tests of N412's deadline pass unchanged, as did 150 fresh seeds each of `node` (from 486690332327) and `stack` (from 695572548684).
+
+**Still open.** What is left is a known issue, and `OrderStoriesTest#norDoesAStallThatEndsNoStream` is marked for it.

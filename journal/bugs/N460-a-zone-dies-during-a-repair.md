@@ -17,3 +17,5 @@
 `LostZoneStoriesTest#theGroupsGoOnHoweverLongTheFirstNodesHistoryIsCopied`, `theyDoAlsoIfItIsTheHeirsOwnZoneThatDies` and `theyDoAlsoIfAnotherZoneDiesSecondsAfterTheCopyHasBegun` demand it.
 
 **A limit.** The marked test killed the zone in the very moment in which the repair began. The three dead seats may then have a commit or a lease among themselves, so the group must wait, and `status` gives the command. `aGroupThatLosesThreeSeatsBeforeTheFirstIsReplacedWaitsForThem` demands that.
+
+**Still open.** What is left is a known issue, and `LostZoneStoriesTest#theGroupsGoOnIfAnotherZoneDiesAsTheRepairBegins` is marked for it.

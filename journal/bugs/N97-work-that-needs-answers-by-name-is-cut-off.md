@@ -26,3 +26,5 @@ In the simulator, of ten loads with five jobs in hand, nine ended so without the
 A kill, a stop, a close, a crash or a cut came at eight moments each, spread over the 300 ms for which senders are not recalled. In those 72 runs the drain ended unless its node had crashed, no job was begun twice or out of order, and where jobs were lost a monitor fired with a reason other than `MOVED`.
 
 **Still open.** `FinishingWorkTest#workThatNeedsAnswersAndGrowsForAWhileIsFinished` is marked. For 40 s, jobs come twice as fast as they are done. The drained run ends as `UNFINISHED`, with 72 of 405 done.
+
+**Also open.** An entity with a long poll, or with one chain of callbacks, uses its whole stop timeout at each move, and then loses that work ([N96](N96-postponed-work-is-cut-off.md)).

@@ -1,6 +1,6 @@
 # Bugs
 
-**The open ones are listed in the [known issues](../../docs/known-issues.md).** This is the archive, with one page for each bug: how it showed, its cause, its fix, its test and what the fix cost.
+**The open ones are listed in the [known issues](../../README.md#known-issues).** This is the archive, with one page for each bug: how it showed, its cause, its fix, its test and what the fix cost.
 Those marked *open* are not, or not wholly, fixed.
 
 **Processes and supervisors**
@@ -280,7 +280,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2](D2-a-node-on-a-hung-disk-never-exits.md). A node that fails while its disk hangs never exits
 - [D3](D3-starting-on-a-hung-disk.md). A node that starts on a disk that hangs keeps every later start from becoming ready
 - [D4](D4-a-blocked-log-blocks-the-watchdog.md). When the log blocks, the watchdog blocks too
-- [D5](D5-putting-back-three-folders-loses-writes.md). The guide called it harmless to put back some folders, and three lose writes (*a limit*)
+- [D5](D5-putting-back-three-folders-loses-writes.md). The guide called it harmless to put back some folders, and three lose writes (*open*)
 - [D6](D6-down-counts-an-empty-disk-as-a-copy.md). `bin/troupe down` takes a home with an empty disk for a copy
 - [D7](D7-the-token-goes-to-a-stranger-on-a-stale-port.md). After a node is killed, `bin/troupe` sends the token to whoever has its port
 - [D8](D8-a-drain-leaves-too-few-nodes.md). A drain that would leave fewer than three nodes is not refused
@@ -434,8 +434,8 @@ Those marked *open* are not, or not wholly, fixed.
 - [S430](S430-a-slow-home-holds-up-sign-ins.md). A home with a slow disk holds up sign-ins for as long as it is slow
 - [S431](S431-a-slow-disk-keeps-a-node-from-becoming-ready.md). A node that restarts on a slow disk is not ready after a minute
 - [C430](C430-a-window-never-grows-to-a-peer-that-became-far.md). A stream to a peer that has become far ends as too slow (*open*)
-- [N460](N460-a-zone-dies-during-a-repair.md). A zone that dies while a lost node is being replaced stops the cluster for good
-- [D1300](D1300-a-restart-beside-two-dead-nodes-waits.md). After a restart beside two dead nodes, logs wait for an operator (*a limit*)
+- [N460](N460-a-zone-dies-during-a-repair.md). A zone that dies while a lost node is being replaced stops the cluster for good (*open*)
+- [D1300](D1300-a-restart-beside-two-dead-nodes-waits.md). After a restart beside two dead nodes, logs wait for an operator (*open*)
 - [N461](N461-replacing-a-zone-stops-its-groups.md). A minute after a zone has died, its groups stop while their new seats catch up
 - [W462](W462-the-audit-counts-a-killed-nodes-last-moment-twice.md). On separate machines the audit counts a killed node's last moment twice
 - [W1340](W1340-the-audit-depends-on-the-order-of-entries.md). The audit's counts depend on the order in which it reads
@@ -464,7 +464,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [D607](D607-the-folder-above-a-store-is-not-synced.md). The folder above a store is not synced
 - [D608](D608-down-hides-the-risk-to-logs.md). `down` hides the risk to the logs of a cluster of three
 - [D609](D609-a-drain-beside-a-death-never-ends.md). A drain beside a death never ends
-- [D610](D610-volumes-that-move-begin-a-new-epoch.md). Volumes that move in a crash of all begin a new epoch
+- [D610](D610-volumes-that-move-begin-a-new-epoch.md). Volumes that move in a crash of all begin a new epoch (*open*)
 - [D615](D615-a-failed-drain-scales-down.md). A drain that fails still scales down to two disks
 - [D616](D616-a-false-loss-after-down.md). Two lost disks are taken for a loss after a `down`
 - [D617](D617-a-drain-beside-two-deaths-never-ends.md). A drain beside two deaths never ends
@@ -488,7 +488,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [T660](T660-a-key-goes-with-the-memory.md). A key lasts only as long as memory retains its message
 - [T661](T661-a-clock-step-hides-keys.md). A step of the clock hides keys from the next owner
 - [T662](T662-a-try-outwaits-its-key.md). A try waits in a mailbox until its key is forgotten
-- [W663](W663-a-post-waits-in-a-socket.md). A post waits in a socket until its key is forgotten
+- [W663](W663-a-post-waits-in-a-socket.md). A post waits in a socket until its key is forgotten (*open*)
 - [T664](T664-a-key-is-deleted-with-its-message.md). A key is deleted with its stored message
 - [T665](T665-one-handler-ends-node-after-node.md). One handler that publishes 78 MB ends node after node
 - [T666](T666-publishing-in-bulk-fills-the-heap.md). Publishing in bulk fills the heap
@@ -578,7 +578,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [W813](W813-a-gap-comes-before-an-imported-members-left.md). A `new_epoch` gap comes just before an imported member's `left`
 - [W820](W820-a-leave-in-a-later-epoch-gives-a-gap.md). A leave in a later epoch gives a gap in place of that epoch's posts
 - [S830](S830-an-absent-nodes-retention-can-still-be-forgotten.md). An absent node's longer retention can still be forgotten
-- [N831](N831-last-sends-are-dropped-after-a-slow-look-up.md). An ended process's sends by name are dropped after a slow look-up (*open*)
+- [N831](N831-last-sends-are-dropped-after-a-slow-look-up.md). An ended process's sends by name are dropped after a slow look-up
 - [R850](R850-the-rest-of-a-pass-queues-again.md). On a busy node, a fan-out waits out the queue again and again
 - [W851](W851-a-recovery-runs-as-live-work.md). After a pause or a cut, a node's whole recovery runs as live work
 - [W852](W852-a-strangers-post-counts-as-failed.md). The audit counts a stranger's post as failed when its client moves
@@ -600,11 +600,11 @@ Those marked *open* are not, or not wholly, fixed.
 - [D891](D891-down-is-advised-for-another-release.md). The log advises `down` for running nodes of another release
 - [S895](S895-a-drain-ends-another-nodes-retention.md). A drain ends another node's longer retention
 - [S896](S896-a-retired-nodes-retention-can-stay.md). A retired node's longer retention can stay in force
-- [T897](T897-a-limit-from-a-lost-epoch-withholds-a-replay.md). A limit from a lost epoch withholds a replay
+- [T897](T897-a-limit-from-a-lost-epoch-withholds-a-replay.md). A limit from a lost epoch withholds a replay (*open*)
 - [C910](C910-a-salting-constructor-passes-the-read-back.md). A value that reads differently each time is stored
 - [S911](S911-homes-never-agree-on-unequal-readings.md). An agreed read always fails if two readings of a value are not equal
 - [S912](S912-equals-hides-a-change.md). A subscriber misses a change that `equals` overlooks
-- [C913](C913-a-widened-reply-has-the-old-numbers.md). A widened reply arrives with numbers of the old width
+- [C913](C913-a-widened-reply-has-the-old-numbers.md). A widened reply arrives with numbers of the old width (*open*)
 - [C1360](C1360-a-sorted-map-loses-its-comparator.md). A sorted map within a Kotlin class loses its comparator
 - [S920](S920-a-fence-takes-the-other-value-of-a-place.md). An entity's fence takes the other value of a shared place
 - [C921](C921-an-added-value-class-makes-a-record-unreadable.md). An added value class makes a Java record's values unreadable
@@ -655,7 +655,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [N1070](N1070-where-is-misses-an-entity-that-was-reached.md). `whereIs` misses an entity that was reached
 - [S1071](S1071-a-step-ahead-leaves-a-reminder-unfired.md). A step ahead leaves a reminder unfired
 - [S1072](S1072-a-step-back-stops-a-periodic-reminder.md). A step back stops a periodic reminder
-- [N1073](N1073-an-entity-that-ends-in-a-fault-runs-again.md). An entity that ends itself in a fault runs again
+- [N1073](N1073-an-entity-that-ends-in-a-fault-runs-again.md). An entity that ends itself in a fault runs again (*open*)
 - [N1080](N1080-a-few-of-a-crowd-run-again.md). A few of a crowd of ended entities still run again
 - [N1130](N1130-the-judge-does-not-see-a-kill-as-an-end.md). The simulator's judge does not see a kill as an end
 - [N1131](N1131-the-deadline-of-an-end-hits-a-later-watch.md). The deadline of an end hits a later watch
@@ -669,7 +669,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [N1135](N1135-an-idle-stop-drops-what-was-put-back.md). A stop for idleness drops messages that have just been put back
 - [C1136](C1136-an-upgrade-moves-empty-coded-keys.md). An upgrade moves every key that holds an empty coded value
 - [D1137](D1137-a-foreign-key-makes-a-useless-node.md). `troupe add` signs with the key of another authority
-- [T1138](T1138-an-unused-topic-forgets-its-epoch.md). An unused topic in memory forgets its epoch (open)
+- [T1138](T1138-an-unused-topic-forgets-its-epoch.md). An unused topic in memory forgets its epoch (*open*)
 - [D1139](D1139-jobs-that-a-scheduled-method-hands-over.md). Jobs that a `@Scheduled` method hands to an executor lose the node
 - [N1160](N1160-passivation-drops-what-follows-a-move.md). Passivation drops what is chained to a move that ended nothing
 - [D1161](D1161-a-durable-kind-hides-disks-in-doubt.md). With a durable kind, `status` and `down` overlook disks in doubt
@@ -760,6 +760,87 @@ Those marked *open* are not, or not wholly, fixed.
 - [T2431](T2431-lists-beside-edits-end-a-node.md). Lists of rooms with edits end a node, or never come
 - [T2432](T2432-a-summary-misreads-holes-and-cleared-records.md). A summary misreads a hole, and records that were cleared
 - [D2433](D2433-edits-outgrow-a-run.md). Edits make a run grow until its homes run out of memory
-- [N1970](N1970-a-watcher-gets-no-connection-on-saturated-cores.md). A watcher gets `NO_CONNECTION` on saturated cores
+- [N1970](N1970-a-watcher-gets-no-connection-on-saturated-cores.md). A watcher gets `NO_CONNECTION` on saturated cores (*open*)
 - [D2180](D2180-the-log-words-a-restore-as-a-loss.md). A node's log words a restore as a loss
 - [T2300](T2300-live-is-told-at-a-late-relays-head.md). `Live` is told at the head of a relay that is late (*open*)
+
+**Found at or after 0.1.0**
+- [T2434](T2434-a-clearing-takes-later-messages.md). A clearing deletes what was published after it
+- [T2435](T2435-an-earlier-edit-passes-for-a-deleted-post.md). The place of an earlier edit passes for a deleted post
+- [T2436](T2436-an-older-version-revises-a-newer-message.md). An older version erases a message's new fields, or cannot withdraw it
+- [T2437](T2437-memory-outlasts-a-topics-limits.md). An owner's memory serves posts that no erasure can find
+- [W2490](W2490-a-removed-users-post-appears.md). A removed user's post appears after the removal's answer
+- [W2491](W2491-an-erased-user-keeps-what-was-on-its-way.md). An erased user keeps what was on its way
+- [W2492](W2492-rejoining-members-keep-an-erasure-open.md). Members who join again keep a room's erasure open
+- [W2493](W2493-a-late-step-closes-new-connections.md). A late step of an erasure closes the user's new connections
+- [W2494](W2494-a-paused-node-keeps-its-clients.md). A paused or starved node keeps clients that the others take to be gone
+- [W2520](W2520-a-backup-misses-marks-on-their-way.md). A backup misses read marks that are on their way to their records
+- [W2521](W2521-a-recovery-passes-over-a-spare.md). A recovery passes over the third copy of a join or a removal
+- [D2522](D2522-a-crowd-of-record-reads-ends-its-node.md). A crowd that reads large records ends its node
+- [S2523](S2523-watches-fill-a-small-heap.md). Watches fill a small heap
+- [R2524](R2524-a-node-with-a-full-heap-lingers.md). A node with a full heap keeps its clients for a minute
+- [N2525](N2525-ended-names-leave-grants.md). Names that have ended leave grants in the heap
+- [W2526](W2526-a-list-lacks-a-new-room.md). A list of conversations lacks a new room
+- [W2527](W2527-a-list-hides-an-early-mark.md). A list hides a mark from before the join
+- [W2528](W2528-a-new-device-misses-read-notices.md). A new device is not told of its user's marks
+- [W2529](W2529-marks-come-without-the-right-to-list.md). Marks keep coming after the right to list is withdrawn
+- [W2530](W2530-one-user-takes-all-lists.md). One user's lists shut the others' out
+- [W2550](W2550-deep-data-stops-java-clients.md). Deep data stops every Java client of its room
+- [W2551](W2551-a-reused-key-hides-a-post.md). Both clients hide a post whose key was used before
+- [W2552](W2552-a-short-connection-resets-the-backoff.md). A connection that does not last resets the backoff
+- [W2553](W2553-the-java-client-sends-what-is-not-json.md). The Java client sends what is not JSON
+- [W2554](W2554-only-64-clients-can-share-okhttp.md). Only 64 Java clients can share an `OkHttpClient`
+- [D2555](D2555-status-is-0-while-shards-are-stopped.md). `status` exits with 0 while shards are stopped
+- [D2556](D2556-a-newer-node-makes-a-restore-look-like-a-loss.md). A node that is newer than the backup makes a restore look like a loss
+- [D2557](D2557-no-alert-for-a-dead-node.md). No alert fires for a dead node or a dead cluster
+- [N2558](N2558-normal-hides-a-dropped-message.md). `NORMAL` hides a dropped message
+- [N2559](N2559-a-dropped-message-revives-an-entity.md). An entity whose last message is dropped runs again
+- [N2560](N2560-an-entity-confirms-an-end-and-crashes.md). `stopAndReply` confirms the end of an entity that has crashed
+- [N2561](N2561-an-old-start-revives-an-entity.md). A start from before `withStartOnDemand` revives an entity that has ended
+- [D2562](D2562-a-move-drops-a-save-aside.md). A move loses what `onStop` has saved aside
+- [D2563](D2563-saves-aside-are-confirmed-backwards.md). The callbacks of `saveAside` run backwards
+- [T2564](T2564-an-eviction-passes-for-a-hole.md). History skips its newest messages, and says `lost`
+- [D2565](D2565-a-seventeenth-restore-renumbers-posts.md). A 17th restore renumbers the oldest posts
+- [D2566](D2566-saved-set-erases-a-newer-versions-fields.md). `saved set` erases a newer version's fields
+- [D2567](D2567-an-order-is-sent-twice.md). After a reset, `saved clear` runs twice and tells the opposite
+- [D2568](D2568-list-leaves-ids-out.md). `list` and `export` leave ids out, and exit with 0
+- [D2569](D2569-export-after-a-lost-position-skips.md). `export --after` skips messages after a restore
+- [D2570](D2570-status-warns-of-a-deleted-folder.md). `status` warns of a stale store that has been deleted
+- [D2571](D2571-status-is-well-before-the-zones-are-spread.md). `status` is well while a zone has three of five replicas
+- [W2572](W2572-a-trickling-provider-stops-all-sign-ins.md). One answer of the identity provider that never ends stops all sign-ins
+- [N2573](N2573-a-restarted-node-gets-too-small-a-share.md). A restarted node gets a third of its share
+- [D2574](D2574-the-cache-crashes-on-another-cpu.md). The release's cache can crash a node on another CPU
+- [D2580](D2580-a-pause-makes-a-narrow-commit.md). A short pause makes a commit lie in too few zones (*open*)
+- [D2581](D2581-saves-from-a-cut-stay-narrow.md). Saves from a short cut stay in too few zones (*open*)
+- [D2582](D2582-a-short-volume-sets-a-store-aside.md). Small damage sets a whole store aside (*open*)
+- [D2583](D2583-a-damaged-post-takes-its-neighbours.md). A damaged post takes its neighbours with it (*open*)
+- [D2584](D2584-a-power-cut-parts-the-journals-marks.md). A power cut makes a sound store look rolled back (*open*)
+- [D2585](D2585-a-withdrawal-on-full-disks.md). A withdrawal on full disks makes its topic unreadable (*open*)
+- [D2586](D2586-recover-moved-comes-too-late.md). `recover --moved` has no effect if most voters stay on their machines (*open*)
+- [D2587](D2587-the-initial-value-erases-newer-fields.md). Committing a record's initial value erases a newer version's fields (*open*)
+- [R2588](R2588-offers-overflow-a-tiny-mailbox.md). Concurrent offers overflow a very small mailbox (*open*)
+- [N2589](N2589-a-restarted-node-gets-too-small-a-share.md). A restarted node gets too small a share of a kind that few nodes declare (*open*)
+- [C2590](C2590-old-code-cannot-remove-a-newer-entry.md). After a rollback, an entry with a newer field cannot be removed (*open*)
+- [W2591](W2591-the-demo-shows-a-quiet-room-as-lost.md). The demo shows a quiet room as lost (*open*)
+- [W2592](W2592-a-late-archive-misses-kept-posts.md). An archive that is added after push misses the kept posts (*open*)
+- [W2593](W2593-a-retried-edit-is-checked-again.md). A retried edit is checked again, and can be refused although it stands (*open*)
+- [W2594](W2594-one-author-takes-all-checks.md). One author's slow checks have the others refused (*open*)
+- [W2596](W2596-one-user-starves-the-others-lists.md). One user's lists of conversations have the others' refused (*open*)
+- [T2597](T2597-one-room-takes-all-keys.md). One room's keys stop the other rooms of its node (*open*)
+- [W2598](W2598-presence-is-late-in-a-crowd.md). Presence is late in a crowd (*open*)
+- [W2599](W2599-a-new-device-misses-a-read-mark.md). A device that has just signed in misses a read mark (*open*)
+- [L2600](L2600-a-node-stays-behind-after-a-surge.md). A node never catches up after a surge (*open*)
+- [N2601](N2601-sends-by-name-are-lost-as-a-node-closes.md). Sends by name are lost as their node closes (*open*)
+- [T2605](T2605-a-hanging-export-holds-up-its-node.md). An export that hangs holds up all topics of its node (*open*)
+- [D2606](D2606-the-cache-crashes-a-node-on-another-cpu.md). The release's cache can crash a node on another CPU (*open*)
+- [D2607](D2607-a-pod-stays-pending-while-a-zone-is-down.md). A pod stays `Pending` while a zone is down (*open*)
+- [L2608](L2608-runs-that-were-never-traced.md). Runs that failed and were never traced (*open*)
+- [L2609](L2609-a-new-cluster-stalls-on-few-cores.md). A new cluster on few cores makes no progress at first (*open*)
+- [L2610](L2610-much-data-makes-a-restart-slow.md). Much data makes a restart of all nodes slow (*open*)
+- [C2611](C2611-bursts-end-streams.md). Bursts that nothing paces end streams or fill the heap (*open*)
+- [W2612](W2612-push-misses-a-member-whose-link-broke.md). Push misses a member whose connection has just broken (*open*)
+- [D2613](D2613-erased-texts-stay-on-large-disks.md). Erased texts can stay on disk for hours (*open*)
+- [D2614](D2614-a-backup-has-no-manifest.md). A restore from the wrong or uneven copies is called sound (*open*)
+- [D2615](D2615-keys-cannot-be-revoked.md). A leaked key cannot be revoked, and two ports have no TLS (*open*)
+- [L2616](L2616-costs-that-outgrow-their-job.md). Some requests cost far more than their answers (*open*)
+- [L2617](L2617-remainders-of-earlier-fixes.md). Small remainders of earlier fixes (*open*)

@@ -35,3 +35,5 @@ A restore from copies of different ages can also leave a hole inside an epoch, w
 **Test.** `RestoredTopicTest#aLimitFromAnEpochThatARestoreLostWithholdsNothingInSilence` replaces the marked test, which demanded the replay. `#historyGoesOnBelowWhatTheCopiesOfTheHomesAreTooOldFor` checks the mark, and `RestoredHistoryTest` the chat.
 
 **Cost.** One more read for the last page, only under such a limit.
+
+**Still open.** What is left is a known issue, and `RestoredTopicTest#norDoesItWithholdWhatLaterEpochsHave` is marked for it.

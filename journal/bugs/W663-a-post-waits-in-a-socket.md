@@ -21,3 +21,5 @@ A frame may also be held up on its way. So each client gets `DatedPings`, and wh
 **Test.** `RetryKeysTest#aDurableKeyLastsAsLongAsItsMessage` published the retry again before. It replaces the marked test, which demanded that a held request be dated. `#aRetryWithAPositionIsRefusedOnceItsMessageAndItsKeyHaveGone` covers what outlasts its message. Two tests of `PostInAPauseTest` demanded a refusal after 3 and 7 s, when the key is surely known. One now demands that the post appears once, and the other is replaced by a test of `too_late`.
 
 **The limit.** A retry that brings no position and outlasts its post is published again. That is beyond the promise, and stands among the README's limits. To refuse every keyed request without a position would break today's backends.
+
+**Still open.** What is left is a known issue, and `RetryKeysTest#norIsOneWithoutAPositionPublishedAgain` is marked for it.

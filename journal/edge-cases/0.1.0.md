@@ -1,7 +1,7 @@
 # Edge cases: what the manual of 0.1.0 leaves out
 
 [The manual was shortened](../shortening-the-manual.md). These are its paragraphs and rows that were shortened or left out, as they stood at `6e5a2c59`.
-They hold the thresholds, the rare cases and the reasons that the pages no longer give. They are not kept up to date.
+They hold the thresholds, the rare cases and the reasons that the pages no longer give. They are not kept up to date, so where they differ, the manual is right. For example, an erasure now has a tag in place of a `job`, and a restarted node takes its share of the entities.
 
 ## Processes
 

@@ -20,6 +20,7 @@ class DocumentsTest {
   private static final Pattern SECTION_LINK = Pattern.compile("]\\(((?:[^):#]+\\.md)?#[^)]+)\\)");
   private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)");
   private static final Pattern KNOWN_BUG = Pattern.compile("@KnownBug\\([^\"]*\"(\\w+)\"");
+  private static final Pattern BUG = Pattern.compile("(?<![\\w/])([A-Z]\\d+)\\b");
   private static final Pattern TEST_NAME = Pattern.compile("`(\\w+Test(#\\w+)?)`");
 
   /**
@@ -87,16 +88,25 @@ class DocumentsTest {
   }
 
   @Test
-  void everyMarkedBugIsAKnownIssue() {
-    String issues =
-        Repository.read(README) + Repository.read(Repository.ROOT.resolve("docs/known-issues.md"));
+  void theKnownIssuesAreTheMarkedBugsAndThoseThatAreSaidToHaveNoTest() {
+    List<String> marked =
+        Stream.of("Test.java", "Test.kt")
+            .flatMap(end -> Repository.files(end).stream())
+            .filter(test -> !test.startsWith(Repository.ROOT.resolve("knownbugs")))
+            .flatMap(test -> find(KNOWN_BUG, test).stream())
+            .distinct()
+            .toList();
 
-    assertThat(Stream.of("Test.java", "Test.kt").flatMap(end -> Repository.files(end).stream()))
-        .filteredOn(test -> !test.startsWith(Repository.ROOT.resolve("knownbugs")))
-        .flatMap(test -> find(KNOWN_BUG, test))
-        .filteredOn(id -> !issues.contains("[" + id + "]"))
-        .as("marked bugs that the known issues lack")
-        .isEmpty();
+    assertThat(find(BUG, knownIssues().split("### Without a test")[0]))
+        .as("the known issues that have a test, against the marks")
+        .containsExactlyInAnyOrderElementsOf(marked);
+  }
+
+  @Test
+  void everyBugThatAVerdictNamesIsAKnownIssue() {
+    assertThat(find(BUG, Repository.ROOT.resolve("docs/promises.md")))
+        .filteredOn(id -> !id.matches("P[1-5]|F[1-3]"))
+        .isSubsetOf(find(BUG, knownIssues()));
   }
 
   /** Words are counted as {@code wc -w} does. */
@@ -126,7 +136,15 @@ class DocumentsTest {
   }
 
   private static List<String> find(Pattern pattern, Path page) {
-    return pattern.matcher(Repository.read(page)).results().map(it -> it.group(1)).toList();
+    return find(pattern, Repository.read(page));
+  }
+
+  private static List<String> find(Pattern pattern, String text) {
+    return pattern.matcher(text).results().map(it -> it.group(1)).toList();
+  }
+
+  private static String knownIssues() {
+    return Repository.read(README).split("\n## Known issues\n")[1].split("\n## ")[0];
   }
 
   private static String squeeze(String code) {

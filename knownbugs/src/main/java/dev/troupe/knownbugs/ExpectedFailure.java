@@ -51,7 +51,7 @@ final class ExpectedFailure implements InvocationInterceptor {
           name + " shows: " + shown.substring(0, Math.min(shown.length(), 300)), failure);
     }
     assumeFalse(bug.race(), name + " is a race, and did not show this time.");
-    fail(name + " no longer shows. Remove the test's mark, and its entry in docs/known-issues.md.");
+    fail(name + " no longer shows. Remove the test's mark, and its entry in the README.");
   }
 
   // Leaving these tests out saves their waits; how long that is was not measured. It is off because

@@ -1,20 +1,29 @@
 package dev.troupe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.names.KeepAlive;
 import dev.troupe.names.Kept;
 import dev.troupe.node.fixture.InJvmCluster;
+import dev.troupe.process.Behavior;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.LoggerFactory;
 
 /** N66. */
 class LostLastSendsTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   @Test
   void aNodeThatEndsWithLastSendsLogsAnError(@TempDir Path folder) {
@@ -38,5 +47,33 @@ class LostLastSendsTest {
     }
 
     assertThat(log.list).anyMatch(line -> line.getMessage().startsWith("This node ends while"));
+  }
+
+  /** Each word goes to a room that has yet to be started, so some are always on their way. */
+  @Test
+  @KnownBug(value = "N2601", race = true, failsWith = ConditionTimeoutException.class)
+  void whatAProcessSendsByNameAsItsNodeClosesIsHandled(@TempDir Path folder) {
+    Set<String> handled = ConcurrentHashMap.newKeySet();
+    var sent = new AtomicInteger();
+    try (var nodes = new InJvmCluster().init(folder, 4).startAll()) {
+      nodes.awaitReady(PATIENCE);
+      KeepAlive<String> rooms =
+          nodes.stream()
+              .map(it -> it.<String>keepAlive("room", id -> (_, _) -> handled.add(id)))
+              .toList()
+              .getFirst();
+      Behavior<String> talker =
+          (self, word) -> {
+            rooms.get("" + sent.get()).send(word);
+            sent.incrementAndGet();
+            self.sendAfter(Duration.ofMillis(5), word);
+          };
+      nodes.getFirst().spawn(talker).send("hello");
+      await().atMost(PATIENCE).until(() -> handled.size() > 100);
+
+      nodes.getFirst().close();
+
+      await().untilAsserted(() -> assertThat(handled.size()).isEqualTo(sent.get()));
+    }
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.view.View;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -14,6 +15,7 @@ import dev.troupe.state.disk.MemoryStorage.Condition;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -249,6 +251,16 @@ class CopiesStoriesTest extends RecordsStories {
 
   @Test
   void soundVolumesThatComeBackOnOtherMachinesKeepTheEpoch() {
+    moveAllVolumesAndExpectTheSameEpoch(Membership::confirmMoved);
+  }
+
+  @Test
+  @KnownBug("D610")
+  void soTheyDoThoughNobodySaysThatTheyHaveMoved() {
+    moveAllVolumesAndExpectTheSameEpoch(Membership::confirm);
+  }
+
+  private void moveAllVolumesAndExpectTheSameEpoch(Consumer<Membership> operator) {
     start(3);
     HeldLog log = open(cluster.machine(0), ID);
     post(log, 3, 1);
@@ -259,7 +271,7 @@ class CopiesStoriesTest extends RecordsStories {
       Machine successor = simulation.replace(machine);
       successor.restoreSnapshotOf(machine);
       successor.start();
-      successor.node().part(Membership.class).confirmMoved();
+      operator.accept(successor.node().part(Membership.class));
     }
     cluster.awaitReady();
 

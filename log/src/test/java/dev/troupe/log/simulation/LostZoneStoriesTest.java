@@ -9,6 +9,7 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.Saved;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.names.KeepAliveOptions;
@@ -127,6 +128,17 @@ class LostZoneStoriesTest {
   }
 
   @Test
+  @KnownBug("N460")
+  void theGroupsGoOnIfAnotherZoneDiesAsTheRepairBegins() {
+    SimulatedCluster cluster = loseANode(1, ofSeconds(20));
+    awaitRepair(cluster);
+    List.of(0, 3, 6).forEach(node -> cluster.machine(node).retire());
+    cluster.simulation().runFor(ofMinutes(2));
+
+    countAll(cluster, 1);
+  }
+
+  @Test
   void aNodeThatIsHeardAgainAfterItsSeatsWereReplacedStaysAMemberAndGetsItsHomesBack() {
     SimulatedCluster cluster = start(1, ofMinutes(1));
     Simulation simulation = cluster.simulation();
@@ -202,6 +214,16 @@ class LostZoneStoriesTest {
 
     countAll(cluster, 1);
     assertThat(view(cluster).logs().lostIn()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("D1300")
+  void aNodeThatRestartsOnItsOwnDiskIsNoFurtherLoss() {
+    SimulatedCluster cluster = start(1, ofMinutes(1));
+    LogService restarted = restartBesideALostZone(cluster, ofSeconds(20));
+    cluster.simulation().runFor(ofMinutes(2));
+
+    assertThat(restarted.status().awaited()).isEmpty();
   }
 
   /** D1300. */

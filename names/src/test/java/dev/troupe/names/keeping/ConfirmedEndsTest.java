@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -127,6 +128,20 @@ class ConfirmedEndsTest {
 
     assertThat(told).containsExactly(Map.entry("0", Reason.NAME_LOST));
     assertThat(reply).isCompletedExceptionally();
+  }
+
+  @Test
+  @KnownBug("N1073")
+  void oneThatEndsJustAfterItsNodeIsCutOffDoesNotRunAgain() {
+    Kept<Finish> job = job(0, 0);
+    cluster.await(job.start(Placement.on("n0")));
+    var _ = ask(job, ofMillis(200));
+    cluster.simulation().runFor(ofMillis(100));
+
+    inflict(Fault.CUT);
+    cluster.simulation().runFor(ofMinutes(1));
+
+    assertThat(starts).containsEntry("0", 1);
   }
 
   @Test

@@ -215,6 +215,21 @@ class FormerMembersTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRollbackOfThreeBeyondACutLooksLikeTheirCrash(boolean rollsBack) {
+    loseAllHomesBeyondACut(rollsBack);
+
+    assertThat(read(others().getFirst())).isEqualTo(new Agreed<>(Set.of(), true));
+    assertThat(simulation.nodes()).allMatch(it -> it.view().orElseThrow().loss().equals(Loss.NONE));
+  }
+
+  @Test
+  @KnownBug("D5")
+  void aWriteThatSuchARollbackHasLostIsNotReadAsAbsent() {
+    loseAllHomesBeyondACut(true);
+
+    assertThat(read(others().getFirst())).isNotEqualTo(new Agreed<>(Set.of(), true));
+  }
+
+  private void loseAllHomesBeyondACut(boolean rollsBack) {
     start();
     List<Machine> homes = homes();
     var cut = simulation.network().isolate(homes.toArray(Machine[]::new));
@@ -230,9 +245,6 @@ class FormerMembersTest {
     cut.heal();
     homes.forEach(Machine::start);
     simulation.runFor(ofSeconds(60));
-
-    assertThat(read(others().getFirst())).isEqualTo(new Agreed<>(Set.of(), true));
-    assertThat(simulation.nodes()).allMatch(it -> it.view().orElseThrow().loss().equals(Loss.NONE));
   }
 
   /** D604. Those who had heard of the newer folders have crashed too. */

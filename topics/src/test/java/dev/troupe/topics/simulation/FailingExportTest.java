@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.topics.Durability;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
@@ -50,6 +51,30 @@ class FailingExportTest {
     for (int room = 0; room < poisoned; room++) {
       assertThat(archived(room)).isEqualTo("a poison b c");
     }
+  }
+
+  @Test
+  @KnownBug("T2605")
+  void soDoesOneOnWhichTheExporterHangs() {
+    restart(Durability.DEFAULT, false);
+    for (int node = 0; node < kinds.size(); node++) {
+      var processes = cluster.nodes.node(node).processes();
+      kinds
+          .get(node)
+          .export(
+              events -> {
+                if (events.stream().anyMatch(it -> it.topic().equals("0"))) {
+                  processes.sleep(ofMinutes(60));
+                }
+                export(events);
+              });
+    }
+    publish(0, "a");
+    cluster.simulation().runFor(ofSeconds(5));
+    IntStream.range(1, ROOMS).forEach(room -> publish(room, "b"));
+    cluster.simulation().runFor(ofMinutes(2));
+
+    assertThat(IntStream.range(1, ROOMS).mapToObj(this::archived)).containsOnly("b");
   }
 
   @Test

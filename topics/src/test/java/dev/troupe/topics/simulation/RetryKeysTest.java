@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.protocol.LogSettings;
 import dev.troupe.log.simulation.SavingNode;
 import dev.troupe.names.KeepAliveOptions;
@@ -191,6 +192,19 @@ class RetryKeysTest {
     Position head = cluster.await(halls.get(1).head());
     assertThat(head.offset()).isEqualTo(201);
     assertThat(post(new Key("ada", "gas"), head)).isInstanceOf(Receipt.Accepted.class);
+  }
+
+  @Test
+  @KnownBug("W663")
+  void norIsOneWithoutAPositionPublishedAgain() {
+    startDurable(BRIEF, Durability.DEFAULT.withAge(ofSeconds(2)), Duration.ZERO);
+    Position first = post(1, KEY, "rent");
+    chatFor(200);
+    moveTo(2);
+
+    Receipt retry = cluster.await(halls.get(1).submit(KEY, it -> new Say("rent", 0, it)));
+
+    assertThat(retry).isIn(Receipt.TOO_LATE, new Receipt.Accepted(first, true));
   }
 
   @Test

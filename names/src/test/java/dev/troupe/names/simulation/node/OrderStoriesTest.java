@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network;
 import dev.troupe.cluster.simulation.SimulatedProcesses;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Name;
 import dev.troupe.names.Named;
 import dev.troupe.names.Placement;
@@ -326,6 +327,12 @@ class OrderStoriesTest {
     cluster.simulation().runFor(ofSeconds(5));
 
     assertThat(heard).containsExactly(Reason.SENDS_DROPPED, Reason.SENDS_DROPPED);
+  }
+
+  @Test
+  @KnownBug("N1970")
+  void norDoesAStallThatEndsNoStream() {
+    assertEndIsToldInTime(ofSeconds(-1), ofMillis(1_490), Reason.SENDS_DROPPED);
   }
 
   /** N1056. */

@@ -1,0 +1,161 @@
+package dev.troupe.verify.cases;
+
+import static dev.troupe.verify.cases.RealCase.assertPasses;
+
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.suite.Cores;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The open bugs that a case on real nodes shows. A case that depends on timing or on the machine's
+ * speed is marked as a race. Once its bug is mended, give that a quicker test, and move the case to
+ * its subject's folder.
+ */
+class OpenBugsTest {
+  @Test
+  @Cores(3)
+  @KnownBug(value = "D2580", race = true)
+  void aPostFromAShortPauseOutlivesAZoneAndANode() {
+    assertPasses("open/narrow-commit");
+  }
+
+  @Test
+  @Cores(2)
+  @KnownBug(value = "D2581", race = true)
+  void soDoesASaveFromAShortCutLongAfterIt() {
+    assertPasses("open/saves-stay-narrow");
+  }
+
+  @Test
+  @Cores(2)
+  @KnownBug(value = "D2582", race = true)
+  void aMissingByteOnThreeDisksCostsNoSoundPost() {
+    assertPasses("open/short-volumes");
+  }
+
+  @Test
+  @Cores(2)
+  @KnownBug(value = "D2583", race = true)
+  void aDamagedPostTakesNoNeighboursWithItUnrecorded() {
+    assertPasses("open/silent-hole");
+  }
+
+  @Test
+  @Cores(3)
+  @KnownBug(value = "D2584", race = true)
+  void aPowerCutSetsNoSoundStoreAside() {
+    assertPasses("open/power-cut-with-marks");
+  }
+
+  @Test
+  @Cores(2)
+  @KnownBug(value = "D2585", race = true)
+  void aWithdrawalOnFullDisksLeavesItsTopicReadable() {
+    assertPasses("open/full-disks-and-a-withdrawal");
+  }
+
+  @Test
+  @Cores(2)
+  @KnownBug(value = "D2586", race = true)
+  void someVolumesThatHaveMovedKeepTheirEpochs() {
+    assertPasses("open/moved-comes-too-late");
+  }
+
+  @Test
+  @Cores(2)
+  @KnownBug("D2587")
+  void aCommitOfTheInitialValueKeepsANewerVersionsFields() {
+    assertPasses("open/initial-value-erases-new-fields");
+  }
+
+  @Test
+  @Cores(3)
+  @KnownBug(value = "R2588", race = true)
+  void offersOverflowNoSmallMailbox() {
+    assertPasses("open/offers-overflow-a-small-mailbox");
+  }
+
+  @Test
+  @Cores(2)
+  @KnownBug(value = "N2589", race = true)
+  void aRestartedNodeGetsItsShareOfAKindThatFewDeclare() {
+    assertPasses("open/share-of-few-hosts");
+  }
+
+  @Test
+  @Cores(2)
+  @KnownBug(value = "C2590", race = true)
+  void oldCodeCanRemoveAnEntryThatNewCodeHasStored() {
+    assertPasses("open/rollback-blocks-removal");
+  }
+
+  @Test
+  @Cores(3)
+  @KnownBug(value = "W2591", race = true)
+  void theDemoShowsAQuietRoomAsBackAfterAKill() {
+    assertPasses("open/demo-waits-for-quiet-room");
+  }
+
+  @Test
+  @Cores(2)
+  @KnownBug("W2592")
+  void anArchiveThatIsAddedAfterPushGetsTheKeptPosts() {
+    assertPasses("open/late-archive");
+  }
+
+  @Test
+  @Cores(2)
+  @KnownBug("W2593")
+  void aRetriedEditIsNotCheckedAgain() {
+    assertPasses("open/edit-is-checked-again");
+  }
+
+  @Test
+  @Cores(2)
+  @KnownBug(value = "W2594", race = true)
+  void oneAuthorsSlowChecksRefuseNobodyElse() {
+    assertPasses("open/one-author-takes-all-checks");
+  }
+
+  @Test
+  @Cores(2)
+  @KnownBug(value = "W2596", race = true)
+  void oneUsersListsRefuseNobodyElses() {
+    assertPasses("open/one-user-starves-others-lists");
+  }
+
+  @Test
+  @Cores(4)
+  @KnownBug(value = "T2597", race = true)
+  void oneRoomsKeysRefuseNoOtherRoomsPosts() {
+    assertPasses("open/one-room-takes-all-keys");
+  }
+
+  @Test
+  @Cores(4)
+  @KnownBug(value = "D2031", race = true)
+  void aRoomWithManyStoredKeysTakesPostsWithoutAPosition() {
+    assertPasses("open/stored-keys");
+  }
+
+  @Test
+  @Cores(4)
+  @KnownBug(value = "W2598", race = true)
+  void presenceIsOnTimeInACrowd() {
+    assertPasses("open/presence-in-a-crowd");
+  }
+
+  @Test
+  @Cores(4)
+  @KnownBug(value = "W2599", race = true)
+  void aDeviceThatHasJustSignedInIsToldOfAReadMark() {
+    assertPasses("open/read-notices-are-lost");
+  }
+
+  @Test
+  @Cores(8)
+  @KnownBug(value = "L2600", race = true)
+  void aNodeCatchesUpAfterASurge() {
+    assertPasses("open/stays-behind");
+  }
+}
