@@ -13,3 +13,5 @@ A second attempt ended the process instead, if something had combined the future
 **Test.** `SavedStateTest#aHandlerMayWaitForAllOfItsSaves`, marked.
 
 **Cost.** Only that entity hangs. Nothing is lost.
+
+**Also open.** A save that its handler joins is written at once, so a later throw does not undo it.

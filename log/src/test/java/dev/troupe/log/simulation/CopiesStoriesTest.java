@@ -274,7 +274,9 @@ class CopiesStoriesTest extends RecordsStories {
       operator.accept(successor.node().part(Membership.class));
     }
     cluster.awaitReady();
+    simulation.runFor(ofSeconds(10));
 
+    assertThat(view().logs().lostIn()).isEmpty();
     assertThat(open(cluster.machine(0), ID).tip().epoch()).isEqualTo(log.tip().epoch());
   }
 
