@@ -776,6 +776,15 @@ Those marked *open* are not, or not wholly, fixed.
 - [W2494](W2494-a-paused-node-keeps-its-clients.md). A paused or starved node keeps clients that the others take to be gone
 - [W2520](W2520-a-backup-misses-marks-on-their-way.md). A backup misses read marks that are on their way to their records
 - [W2521](W2521-a-recovery-passes-over-a-spare.md). A recovery passes over the third copy of a join or a removal
+- [D2522](D2522-a-crowd-of-record-reads-ends-its-node.md). A crowd that reads large records ends its node
+- [S2523](S2523-watches-fill-a-small-heap.md). Watches fill a small heap
+- [R2524](R2524-a-node-with-a-full-heap-lingers.md). A node with a full heap keeps its clients for a minute
+- [N2525](N2525-ended-names-leave-grants.md). Names that have ended leave grants in the heap
+- [W2526](W2526-a-list-lacks-a-new-room.md). A list of conversations lacks a new room
+- [W2527](W2527-a-list-hides-an-early-mark.md). A list hides a mark from before the join
+- [W2528](W2528-a-new-device-misses-read-notices.md). A new device is not told of its user's marks
+- [W2529](W2529-marks-come-without-the-right-to-list.md). Marks keep coming after the right to list is withdrawn
+- [W2530](W2530-one-user-takes-all-lists.md). One user's lists shut the others' out
 - [W2550](W2550-deep-data-stops-java-clients.md). Deep data stops every Java client of its room
 - [W2551](W2551-a-reused-key-hides-a-post.md). Both clients hide a post whose key was used before
 - [W2552](W2552-a-short-connection-resets-the-backoff.md). A connection that does not last resets the backoff
@@ -799,6 +808,8 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2570](D2570-status-warns-of-a-deleted-folder.md). `status` warns of a stale store that has been deleted
 - [D2571](D2571-status-is-well-before-the-zones-are-spread.md). `status` is well while a zone has three of five replicas
 - [W2572](W2572-a-trickling-provider-stops-all-sign-ins.md). One answer of the identity provider that never ends stops all sign-ins
+- [N2573](N2573-a-restarted-node-gets-too-small-a-share.md). A restarted node gets a third of its share
+- [D2574](D2574-the-cache-crashes-on-another-cpu.md). The release's cache can crash a node on another CPU
 - [D2580](D2580-a-pause-makes-a-narrow-commit.md). A short pause makes a commit lie in too few zones (*open*)
 - [D2581](D2581-saves-from-a-cut-stay-narrow.md). Saves from a short cut stay in too few zones (*open*)
 - [D2582](D2582-a-short-volume-sets-a-store-aside.md). Small damage sets a whole store aside (*open*)
@@ -808,20 +819,16 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2586](D2586-recover-moved-comes-too-late.md). `recover --moved` has no effect if most voters stay on their machines (*open*)
 - [D2587](D2587-the-initial-value-erases-newer-fields.md). Committing a record's initial value erases a newer version's fields (*open*)
 - [R2588](R2588-offers-overflow-a-tiny-mailbox.md). Concurrent offers overflow a very small mailbox (*open*)
-- [N2589](N2589-a-restarted-node-gets-too-small-a-share.md). A restarted node gets too small a share of a kind that few nodes declare (*open*)
 - [C2590](C2590-old-code-cannot-remove-a-newer-entry.md). After a rollback, an entry with a newer field cannot be removed (*open*)
 - [W2591](W2591-the-demo-shows-a-quiet-room-as-lost.md). The demo shows a quiet room as lost (*open*)
 - [W2592](W2592-a-late-archive-misses-kept-posts.md). An archive that is added after push misses the kept posts (*open*)
 - [W2593](W2593-a-retried-edit-is-checked-again.md). A retried edit is checked again, and can be refused although it stands (*open*)
 - [W2594](W2594-one-author-takes-all-checks.md). One author's slow checks have the others refused (*open*)
-- [W2596](W2596-one-user-starves-the-others-lists.md). One user's lists of conversations have the others' refused (*open*)
 - [T2597](T2597-one-room-takes-all-keys.md). One room's keys stop the other rooms of its node (*open*)
 - [W2598](W2598-presence-is-late-in-a-crowd.md). Presence is late in a crowd (*open*)
-- [W2599](W2599-a-new-device-misses-a-read-mark.md). A device that has just signed in misses a read mark (*open*)
 - [L2600](L2600-a-node-stays-behind-after-a-surge.md). A node never catches up after a surge (*open*)
 - [N2601](N2601-sends-by-name-are-lost-as-a-node-closes.md). Sends by name are lost as their node closes (*open*)
 - [T2605](T2605-a-hanging-export-holds-up-its-node.md). An export that hangs holds up all topics of its node (*open*)
-- [D2606](D2606-the-cache-crashes-a-node-on-another-cpu.md). The release's cache can crash a node on another CPU (*open*)
 - [D2607](D2607-a-pod-stays-pending-while-a-zone-is-down.md). A pod stays `Pending` while a zone is down (*open*)
 - [L2608](L2608-runs-that-were-never-traced.md). Runs that failed and were never traced (*open*)
 - [L2609](L2609-a-new-cluster-stalls-on-few-cores.md). A new cluster on few cores makes no progress at first (*open*)

@@ -9,3 +9,5 @@
 **Why it is open.** No fix has been tried. One is to give an author a small share of the node's checks, over all rooms.
 
 **Test.** `OpenBugsTest#oneAuthorsSlowChecksRefuseNobodyElse` is marked. It runs the case `open/one-author-takes-all-checks` on real nodes.
+
+**Elsewhere.** By reading, one user's hundreds of connections can use up a node's watches in the same way, and nothing limits the rooms that a user makes.

@@ -1,32 +1,7 @@
-// The chat beside a backend's webhooks, and beside one greedy user.
+// The chat beside a backend's webhooks.
 import {randomUUID} from "node:crypto";
-import fs from "node:fs";
-import http from "node:http";
-import {CONTROL, DIR, api, client, cluster, each, history, must, now, post, range, raw, ready, setUp, sleep, start, stop, token, troupe, until, verdict} from "../rig/chat.mjs";
-
-const webhook = types => ["--webhook", "http://127.0.0.1:9000/chat", "--webhook-types", types];
-/** Serves the webhook, and gives the requests that it has had. The handler may give a check's answer, or a status. */
-function backend(handle = () => {}) {
-  const got = [];
-  fs.writeFileSync(`${DIR}/tidewire.webhook-secret`, "a-webhook-secret-for-this-test-0123456789abcdef", {mode: 0o600});
-  http.createServer((request, response) => {
-    const parts = [];
-    request.on("data", part => parts.push(part)).on("end", async () => {
-      const body = Buffer.concat(parts), message = {...JSON.parse(body), bytes: body.length};
-      got.push(message);
-      const {status = 200, ...answer} = await handle(message) ?? {allow: true};
-      response.writeHead(status).end(JSON.stringify(answer));
-    });
-  }).listen({port: 9000, host: "127.0.0.1", backlog: 4096});
-  return got;
-}
-const add = (room, user, i = 1) => must(i, "PUT", `/rooms/${room}/members/${user}`);
-function need(isSo, what) { if (!isSo) throw Error(what); }
-async function live(c, rooms = 1) {
-  need(await until(() => c.of("live").length >= rooms, 60000), "a client is not live");
-  return c;
-}
-const member = async (user, i, rooms) => live(await raw(i, {token: token(user)}), rooms);
+import {CONTROL, api, cluster, each, history, post, range, ready, sleep, start, stop, troupe, until, verdict} from "../rig/chat.mjs";
+import {add, backend, member, need, webhook} from "../rig/webhook.mjs";
 
 await ({
   // The cluster has push, and the export is added in a rolling restart. The control had no push.
@@ -71,29 +46,5 @@ await ({
     await sleep(3000);
     const [own, direct] = await Promise.all([ada.ask({type: "post", room: "news", text: "hello"}), api(3, "POST", "/rooms/news/posts", {author: "cy", text: "hello"})]);
     verdict(own.type !== "accepted" || direct.status !== 200, `Beside ${6 * count} slow posts of one author, a member's post got ${own.reason ?? own.type}, and one through the API ${direct.status}.`);
-  },
-
-  // The backend takes bodies of up to 100 KiB, as Express does by default. A room has 2,800 offline members, and 2,000 in the control.
-  async "large-missed"() {
-    const isTaken = it => it.bytes <= 100 << 10, got = backend(it => ({status: isTaken(it) ? 200 : 413}));
-    await cluster(3, webhook("export,missed"));
-    await each(40, async k => { for (const _ of range(CONTROL ? 50 : 70)) await add("news", randomUUID(), 1 + k % 3); });
-    for (const text of ["first", "second"]) { await post("news", text); await sleep(3000); }
-    const isPushed = await until(() => got.filter(isTaken).flatMap(it => it.missed ?? []).flatMap(it => it.posts).some(it => it.text === "second"), 25000);
-    const refused = got.filter(it => !isTaken(it)).length;
-    verdict(!isPushed && refused > 0, `The second post was ${isPushed ? "" : "not "}pushed, and ${refused} requests were too large.`);
-  },
-
-  // A user in 520 rooms asks for its conversations on eight connections. In the control it asks for history.
-  async "one-user-starves-others-lists"() {
-    setUp.javaOptions += " -XX:ActiveProcessorCount=2";
-    await cluster(3);
-    await each(10, async k => { for (const j of range(52)) await add(`e${k}.${j}`, "eve"), j < 10 && await post(`e${k}.${j}`, "x"); });
-    for (const k of range(20)) await add("b" + k, "bob"), await post("b" + k, "x");
-    const eves = await each(8, () => live(client("eve", 1), 520)), bob = await member("bob", 1, 20);
-    eves.flatMap(c => [c, c]).forEach(async c => { for (;;) await (CONTROL ? c.history("e0.0") : c.conversations({limit: 100})).catch(() => {}); });
-    let answered = 0, refused = 0;
-    for (const end = now() + 25000; now() < end; await sleep(200)) (await bob.ask({type: "conversations"})).reason === "overloaded" ? refused++ : answered++;
-    verdict(refused > answered / 4, `${refused} of bob's lists were refused as overloaded, and ${answered} answered`);
   },
 })[process.argv[2]]();

@@ -1,12 +1,11 @@
-"""Nodes of the library, with no fault but a restart."""
-import time
+"""Nodes of the library, with no fault."""
 from rig import beside, library
 
-FINDS = ["initial-value-erases-new-fields", "offers-overflow-a-small-mailbox", "share-of-few-hosts"]
+FINDS = ["initial-value-erases-new-fields", "offers-overflow-a-small-mailbox"]
 
 
 class Rig(library.Rig):
-    sources = beside(__file__, "Bounds.java", "Credits.java", "Hosts.java")
+    sources = beside(__file__, "Bounds.java", "Credits.java")
 
     def begin(r, app, nodes, *flags):
         r.app, r.flags = app, ["-XX:ActiveProcessorCount=2", "-Xmx512m", *flags]
@@ -32,15 +31,3 @@ def offers_overflow_a_small_mailbox(r, control):
     ends = {limit: n1("local", limit, 1 if control else 200, 8) for limit in (4, 6, 8, 16)}
     print(ends)
     return any("OVERFLOW" in it for it in ends.values())
-
-
-def share_of_few_hosts(r, control):
-    """Two nodes of six declare a kind with 1,200 entities, and one of the two restarts. In the control the cluster has three nodes, and all declare it."""
-    n1, n2, *_ = r.begin("Hosts", 3 if control else 6, "-Dhosts=n1,n2,n3" if control else "-Dhosts=n1,n2")
-    before = n1.ok("places", 1200)
-    n2.term()
-    n2.start().ok("App.ready")
-    time.sleep(60)
-    after = n1.ok("places", 1200)
-    print(before.split(" ", 2)[2], "before, and a minute after the restart", after.split(" ", 2)[2])
-    return int(after.split()[1]) < .7 * int(before.split()[1])

@@ -77,13 +77,6 @@ class OpenBugsTest {
 
   @Test
   @Cores(2)
-  @KnownBug(value = "N2589", race = true)
-  void aRestartedNodeGetsItsShareOfAKindThatFewDeclare() {
-    assertPasses("open/share-of-few-hosts");
-  }
-
-  @Test
-  @Cores(2)
   @KnownBug(value = "C2590", race = true)
   void oldCodeCanRemoveAnEntryThatNewCodeHasStored() {
     assertPasses("open/rollback-blocks-removal");
@@ -118,13 +111,6 @@ class OpenBugsTest {
   }
 
   @Test
-  @Cores(2)
-  @KnownBug(value = "W2596", race = true)
-  void oneUsersListsRefuseNobodyElses() {
-    assertPasses("open/one-user-starves-others-lists");
-  }
-
-  @Test
   @Cores(4)
   @KnownBug(value = "T2597", race = true)
   void oneRoomsKeysRefuseNoOtherRoomsPosts() {
@@ -143,13 +129,6 @@ class OpenBugsTest {
   @KnownBug(value = "W2598", race = true)
   void presenceIsOnTimeInACrowd() {
     assertPasses("open/presence-in-a-crowd");
-  }
-
-  @Test
-  @Cores(4)
-  @KnownBug(value = "W2599", race = true)
-  void aDeviceThatHasJustSignedInIsToldOfAReadMark() {
-    assertPasses("open/read-notices-are-lost");
   }
 
   @Test
