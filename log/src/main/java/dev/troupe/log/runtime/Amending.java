@@ -1,15 +1,18 @@
 package dev.troupe.log.runtime;
 
 import dev.troupe.log.wire.Chain;
+import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.log.wire.Upkeep;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The amendments and limits of a held log that are on their way. Its {@link HeldLog} guards it.
+ * The amendments, limits and cuts of a held log that are on their way. Its {@link HeldLog} guards
+ * it.
  *
  * <p>Invariant: a block with an amendment counts as acknowledged only after one more commit, whose
  * {@link Upkeep} tells of it. So the seats apply it even if the log is never opened again.
@@ -18,8 +21,11 @@ final class Amending {
   private final Queue<Long> uncommitted = new ArrayDeque<>(1);
   private boolean isUntold;
 
-  private long keptMillis;
-  private long keptBytes;
+  /** Null unless new limits wait. */
+  private @Nullable KeptLimits limits;
+
+  private long cut;
+  private final List<CompletableFuture<Boolean>> cuts = new ArrayList<>(0);
   private List<CompletableFuture<Boolean>> waiting = new ArrayList<>(0);
   private List<CompletableFuture<Boolean>> committing = List.of();
 
@@ -28,8 +34,23 @@ final class Amending {
   }
 
   CompletableFuture<Boolean> keep(long millis, long bytes) {
-    keptMillis = millis;
-    keptBytes = bytes;
+    limits = new KeptLimits(millis, bytes);
+    return awaitCommit();
+  }
+
+  CompletableFuture<Boolean> cutThrough(long offset) {
+    cut = Math.max(cut, offset);
+    cuts.removeIf(CompletableFuture::isDone);
+    cuts.add(awaitCommit());
+    return cuts.getLast();
+  }
+
+  /** Unlike a change of limits, a cut may be asked for again, whatever has become of it. */
+  List<CompletableFuture<Boolean>> openCuts() {
+    return cuts;
+  }
+
+  private CompletableFuture<Boolean> awaitCommit() {
     waiting.add(new CompletableFuture<>());
     return waiting.getLast();
   }
@@ -38,7 +59,7 @@ final class Amending {
     return isUntold;
   }
 
-  boolean hasLimitsWaiting() {
+  boolean hasChangesWaiting() {
     return !waiting.isEmpty();
   }
 
@@ -48,8 +69,10 @@ final class Amending {
     if (uncommitted.removeIf(offset -> offset <= next.newest().last())) {
       upkeep = upkeep.pending(true);
     }
-    if (hasLimitsWaiting()) {
-      upkeep = upkeep.keeping(keptMillis, keptBytes);
+    if (hasChangesWaiting()) {
+      upkeep = limits == null ? upkeep : upkeep.keeping(limits.millis(), limits.bytes());
+      upkeep = upkeep.cutThrough(cut);
+      limits = null;
       committing = waiting;
       waiting = new ArrayList<>(0);
     }
@@ -61,7 +84,7 @@ final class Amending {
     isUntold = upkeep.isPending();
   }
 
-  List<CompletableFuture<Boolean>> takeLimited() {
+  List<CompletableFuture<Boolean>> takeChanged() {
     List<CompletableFuture<Boolean>> taken = committing;
     committing = List.of();
     return taken;

@@ -8,11 +8,12 @@ import java.util.List;
  * @param after the offset before the first. If that is more than was asked for, those between are
  *     gone
  * @param blockBytes what the first one's block weighs now. A seat reads and sends that in one piece
+ * @param floor for {@link DurableKind#doubtIn}: up to this stored offset a seat has deleted all
  */
-public record Records(long after, List<LogRecord> all, int blockBytes) {
+public record Records(long after, List<LogRecord> all, int blockBytes, long floor) {
   /** For one who needs no weight. */
   public Records(long after, List<LogRecord> all) {
-    this(after, all, 0);
+    this(after, all, 0, 0);
   }
 
   /** The offset from which to read on. */
@@ -32,6 +33,7 @@ public record Records(long after, List<LogRecord> all, int blockBytes) {
             .takeWhile(it -> tip.shown(it.offset()) == it.offset() + shift)
             .map(it -> it.shiftedBy(shift))
             .toList(),
-        blockBytes);
+        blockBytes,
+        floor);
   }
 }

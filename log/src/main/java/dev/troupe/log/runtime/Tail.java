@@ -85,13 +85,18 @@ final class Tail {
     return amending != null && amending.isUntold();
   }
 
-  boolean hasLimitsWaiting() {
-    return amending != null && amending.hasLimitsWaiting();
+  boolean hasUpkeepWaiting() {
+    return amending != null && amending.hasChangesWaiting();
   }
 
-  /** The callers who wait for the limits that the last commit has set. */
-  List<CompletableFuture<Boolean>> takeLimited() {
-    return amending == null ? List.of() : amending.takeLimited();
+  /** The callers who wait for the limits or the cut that the last commit has set. */
+  List<CompletableFuture<Boolean>> takeChanged() {
+    return amending == null ? List.of() : amending.takeChanged();
+  }
+
+  /** Only once no more can come. */
+  List<CompletableFuture<Boolean>> openCuts() {
+    return amending == null ? List.of() : amending.openCuts();
   }
 
   void onOpened(Chain chain) {

@@ -22,11 +22,16 @@ public final class Tip {
   final Epoch epoch;
   final Mark end;
   final Upkeep upkeep;
+
+  /** If not, its head may yet come to nothing. */
+  final boolean isDecided;
+
   private final Chain chain;
   private final Cutoff cutoff;
 
   /** The cutoff was noted before the chain was confirmed. */
-  Tip(Chain chain, Mark end, Cutoff cutoff) {
+  Tip(Chain chain, Mark end, Cutoff cutoff, boolean isDecided) {
+    this.isDecided = isDecided;
     this.chain = chain;
     this.cutoff = cutoff;
     epoch = chain.epoch();
@@ -39,7 +44,7 @@ public final class Tip {
    * limit would show it again.
    */
   public Tip revealing() {
-    return new Tip(chain, end, Cutoff.NOTHING);
+    return new Tip(chain, end, Cutoff.NOTHING, isDecided);
   }
 
   List<Long> hiding(Bytes name) {
@@ -69,6 +74,11 @@ public final class Tip {
   /** Whether its log's last amendments may show in one read, and not in the next. */
   public boolean isAmending() {
     return upkeep.isPending();
+  }
+
+  /** Whether its head says that all records up to this offset are erased, or have expired. */
+  public boolean isCutThrough(long offset) {
+    return stored(offset) <= upkeep.cut();
   }
 
   /** A random number, which changes only after a restore or a loss of logs. */

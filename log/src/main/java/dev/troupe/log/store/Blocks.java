@@ -359,6 +359,27 @@ public final class Blocks {
     return new Fetched(blocks, Math.min(gone, through), isOfRoster, Math.min(floor, shared));
   }
 
+  /** The answer to {@link dev.troupe.log.wire.LogQuestion.Strays}. */
+  public Fetched remainsIn(int shard, Fetch gap) {
+    LogSlot slot = entries.slot(shard, gap.name());
+    if (!(slot.entry.head().chain() instanceof Chain chain)) {
+      return new Fetched(List.of(), gap.through(), true, 0);
+    }
+    List<Block> lowest = lowestIn(shard, gap.above(Math.max(gap.after(), slot.floor)));
+    Block newest = chain.newest();
+    long noneThrough =
+        newest.hasRecords() ? Math.min(gap.through(), newest.after()) : gap.through();
+    long floor =
+        isEmptied(newest) && gap.known().vouchesFor(newest) && isOldest(slot, newest)
+            ? newest.last()
+            : slot.floor;
+    return new Fetched(
+        lowest,
+        lowest.isEmpty() ? noneThrough : gap.after(),
+        true,
+        Math.min(floor, chain.epoch().sharedThrough(gap.epoch())));
+  }
+
   /** The first filed block within a gap, or else the first stray. */
   public List<Block> lowestIn(int shard, Fetch gap) {
     LogSlot slot = entries.slot(shard, gap.name());

@@ -13,8 +13,8 @@ import java.nio.ByteBuffer;
  * @param keptBytes the same for its size
  * @param amended the offset of its last amendment, or 0
  * @param quietAfter no amendment lies above this offset and up to {@code quietThrough}
- * @param cut the records up to this offset are erased
- * @param cutBytes the {@link Block#bytesBefore} of the block with the record after the cut
+ * @param cut the records up to this offset are erased, or have expired for good
+ * @param cutBytes the {@link Block#bytesBefore} of the block with the last amendment that cuts
  * @param isPending whether the head's own block has amendments, of which this does not tell yet
  */
 public record Upkeep(
@@ -61,6 +61,13 @@ public record Upkeep(
 
   public Upkeep keeping(long millis, long bytes) {
     return new Upkeep(millis, bytes, amended, quietAfter, quietThrough, cut, cutBytes, isPending);
+  }
+
+  /** For records that have expired. A seat that still has them empties them. */
+  public Upkeep cutThrough(long offset) {
+    long next = Math.max(cut, offset);
+    return new Upkeep(
+        keptMillis, keptBytes, amended, quietAfter, quietThrough, next, cutBytes, isPending);
   }
 
   public Upkeep pending(boolean is) {

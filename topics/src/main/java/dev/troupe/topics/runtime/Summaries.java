@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toUnmodifiableMap;
 import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.log.runtime.Listed;
 import dev.troupe.log.runtime.LogRecord;
+import dev.troupe.log.runtime.Records;
 import dev.troupe.log.runtime.Tip;
 import dev.troupe.process.WorkClass;
 import dev.troupe.topics.Event;
@@ -97,8 +98,17 @@ final class Summaries {
         tip.keptBytes() == 0 ? null : tip.keptBytes());
   }
 
+  /**
+   * It passes over nothing that could come back.
+   *
+   * @param cut asks the owner to commit that all up to a position has expired
+   */
   CompletableFuture<ScanPage<Object>> scan(
-      String id, long after, int enoughBytes, Supplier<CompletableFuture<Position>> head) {
+      String id,
+      long after,
+      int enoughBytes,
+      Supplier<CompletableFuture<Position>> head,
+      Function<Position, CompletableFuture<?>> cut) {
     var none = new ScanPage<>(List.of(), false);
     return atItsTip(
         id,
@@ -106,18 +116,50 @@ final class Summaries {
         none,
         tip ->
             after < tip.last()
-                ? scan(id, tip.revealing(), Math.max(0, after), Math.max(1, enoughBytes))
+                ? scan(id, tip.revealing(), Math.max(0, after), Math.max(1, enoughBytes), cut)
                 : completedFuture(none));
   }
 
   private CompletableFuture<ScanPage<Object>> scan(
-      String id, Tip tip, long after, int enoughBytes) {
+      String id,
+      Tip tip,
+      long after,
+      int enoughBytes,
+      Function<Position, CompletableFuture<?>> cut) {
     return onAWorker(logs.read(id, tip, after, tip.last(), enoughBytes))
+        .thenCompose(page -> endDoubt(id, tip, after, page, cut).thenApply(_ -> page))
         .thenApply(
             page ->
                 new ScanPage<>(
                     unlessCleared(page.all()).stream().map(it -> mustOpen(id, tip, it)).toList(),
                     !page.all().isEmpty() && tip.beforeNext(page.last()) < tip.last()));
+  }
+
+  private CompletableFuture<Boolean> endDoubt(
+      String id, Tip tip, long after, Records page, Function<Position, CompletableFuture<?>> cut) {
+    if (page.after() <= after) {
+      return completedFuture(true);
+    }
+    return onAWorker(logs.doubtIn(id, tip, after, page))
+        .thenCompose(
+            doubt ->
+                doubt.isEmpty()
+                    ? completedFuture(true)
+                    : cut.apply(new Position(tip.epoch(), doubt.getAsLong()))
+                        .thenCompose(_ -> checkCut(id, doubt.getAsLong())));
+  }
+
+  private CompletableFuture<Boolean> checkCut(String id, long offset) {
+    return find(id)
+        .thenApply(
+            found -> {
+              if (found.filter(it -> it.tip().isCutThrough(offset)).isEmpty()) {
+                throw new TopicUnavailableException(
+                    "A disk may still have expired messages of topic %s, and its owner cannot rule that out; try again once all nodes are upgraded"
+                        .formatted(id));
+              }
+              return true;
+            });
   }
 
   private Event.Published<Object> mustOpen(String id, Tip tip, LogRecord record) {

@@ -20,8 +20,16 @@ public sealed interface TopicQuestion {
   /**
    * Asks the owner for {@link TopicAnswer.Earlier}; see {@link
    * dev.troupe.topics.Subscribable#history}.
+   *
+   * @param cut if there is one, the owner commits that all up to it has expired, and answers with
+   *     an empty page. One of release 0.1.0 ignores that
    */
-  record Earlier(TopicName topic, @Nullable Position before, int count, @Nullable Position limit)
+  record Earlier(
+      TopicName topic,
+      @Nullable Position before,
+      int count,
+      @Nullable Position limit,
+      @Nullable Position cut)
       implements TopicQuestion {}
 
   /** Asks the owner for {@link TopicAnswer.Nodes}. */

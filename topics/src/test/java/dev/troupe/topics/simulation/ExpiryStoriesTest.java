@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network;
 import dev.troupe.log.protocol.HolderProtocol;
+import dev.troupe.log.simulation.LogDisk;
 import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Reviser;
 import dev.troupe.topics.TopicLimits;
 import dev.troupe.topics.simulation.RevisedCluster.Keep;
 import java.time.Duration;
@@ -140,6 +142,42 @@ class ExpiryStoriesTest {
     assertThatTheSecretIsGone();
   }
 
+  /** S2402. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aWithdrawalThatFindsItsMessageGoneHoldsForASeatThatIsAway(int away) {
+    long secret = expireWhileASeatIsDown(away);
+
+    assertThat(texts().withdraw(secret)).isEqualTo(Reviser.GONE);
+
+    raiseAndStart(away);
+    assertThatTheSecretIsGone();
+  }
+
+  /** S2402. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void soDoesAScanThatFindsNothing(int away) {
+    expireWhileASeatIsDown(away);
+
+    assertThat(scanFrom(seat(1))).isEmpty();
+
+    raiseAndStart(away);
+    assertThatTheSecretIsGone();
+  }
+
+  @Test
+  void aScanCommitsNothingIfNoSeatHasWhatItPassesOver() {
+    startWithTexts(1);
+    restart(seat(3));
+    run(TO_EXPIRE.plus(RevisedCluster.TO_SETTLE));
+    var heads = LogDisk.of(seat(0)).entries();
+
+    assertThat(scanFrom(seat(1))).isEmpty();
+
+    assertThat(LogDisk.of(seat(0)).entries()).isEqualTo(heads);
+  }
+
   @Test
   void anExpiredMessageIsHiddenLongBeforeItsSweep() {
     start(1, ofMinutes(32));
@@ -170,6 +208,22 @@ class ExpiryStoriesTest {
 
     assertThat(texts().history()).contains("second");
     assertThatTheSecretIsGone();
+  }
+
+  /** Every seat has had it. */
+  private long expireWhileASeatIsDown(int away) {
+    start(1, AGE);
+    long secret = texts().say("secret");
+    restart(seat(away));
+    seat(away).crash();
+    run(TO_EXPIRE);
+    return secret;
+  }
+
+  private void raiseAndStart(int away) {
+    keep(ofDays(1));
+    texts().start(seat(away));
+    run(RevisedCluster.TO_SETTLE);
   }
 
   private void withdrawWhileAHomeIsDown() {
