@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How much a held log still keeps. Only its seats know what has expired, so it asks them for the
- * oldest block whenever the last answer would make it too large. Thread-safe.
+ * How much a held log still keeps. Only its seats know what has expired or was replaced, so it asks
+ * them whenever the last answer would make it too large. Thread-safe.
  */
 final class KeptSize {
   private static final Logger LOG = LoggerFactory.getLogger(KeptSize.class);
@@ -24,7 +24,7 @@ final class KeptSize {
   private final LogContext logContext;
   private final String name;
 
-  /** The {@link Block#bytesBefore} of its oldest block, as last read. */
+  /** How much of its {@link Block#bytesBefore} it keeps no longer, as last read. */
   private long goneBytes;
 
   private boolean wasTooLarge;
@@ -75,16 +75,16 @@ final class KeptSize {
     isReading = true;
     Block newest = chain.newest();
     Bytes key = Bytes.copyOf(name.getBytes(UTF_8));
-    var fetch = new Fetch(key, chain.epoch(), newest.end(), 0, newest.last(), 1, true);
+    var fetch = new Fetch(key, chain.epoch(), newest.end(), 0, newest.last(), 1, true).weighing();
     var found = new CompletableFuture<Reads.Found>();
-    var _ =
-        found.whenComplete(
-            (oldest, failure) ->
-                onRead(
-                    failure != null
-                        ? 0
-                        : oldest.blocks().stream().findFirst().orElse(newest).bytesBefore()));
+    var _ = found.whenComplete((it, failure) -> onRead(failure != null ? 0 : goneBy(it, newest)));
     logContext.postRead(() -> logContext.protocol.reads.fetch(name, fetch, found));
+  }
+
+  /** A seat that cannot weigh the log still shows where it begins. */
+  private static long goneBy(Reads.Found found, Block newest) {
+    Block oldest = found.blocks().stream().findFirst().orElse(newest);
+    return Math.max(found.goneBytes(), oldest.bytesBefore());
   }
 
   private synchronized void onRead(long gone) {

@@ -310,7 +310,15 @@ public final class Blocks {
             ? new Fetched(List.of(), 0, isOfRoster, 0)
             : read(slot, chain, fetch, isOfRoster);
     entries.expiries().onRead(slot);
-    return answer;
+    return fetch.weighs() && isOf(slot, fetch.epoch())
+        ? answer.withGoneBytes(goneBytes(slot, chain))
+        : answer;
+  }
+
+  /** A seat that lacks blocks cannot tell, and one that has yet to weigh them all cannot yet. */
+  private long goneBytes(LogSlot slot, Chain chain) {
+    long appended = chain.newest().bytesBefore();
+    return lacks(slot) ? 0 : Math.max(0, appended - runs.sizes.weigh(slot).orElse(appended));
   }
 
   private Fetched read(LogSlot slot, Chain chain, Fetch fetch, boolean isOfRoster) {

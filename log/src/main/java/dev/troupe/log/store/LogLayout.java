@@ -70,6 +70,10 @@ final class LogLayout {
     return prefix(RUNS, shard, name, Long.BYTES).putLong(last).array();
   }
 
+  static long lastOfRun(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+  }
+
   static byte[] strayKey(int shard, Bytes name, Mark end) {
     ByteBuffer key = prefix(STRAYS, shard, name, 2 * Long.BYTES);
     return key.putLong(end.offset()).putLong(end.author()).array();

@@ -65,6 +65,7 @@ final class LogSlot {
   /** The least time, and the least {@link Block#bytesThrough}, of the blocks that expire next. */
   long oldestMillis = NEVER;
 
+  /** Once the log was weighed, this also counts the later bytes that amendments have freed. */
   long oldestBytes = NEVER;
 
   /** It has applied the amendments up to this offset; see {@link Amender}. */
@@ -148,7 +149,7 @@ final class LogSlot {
 
   /** The run of this key is about to be deleted or replaced. */
   void onRunChanging(byte[] key) {
-    recent().forgetThrough(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES));
+    recent().forgetThrough(LogLayout.lastOfRun(key));
   }
 
   /** Visits some of its runs or strays. Most slots of a spare, or of a new home, have none. */

@@ -2,6 +2,7 @@ package dev.troupe.log.store;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.troupe.log.store.RunSizes.Excess;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Cutoff;
@@ -15,8 +16,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Deletes those of one stripe's {@link Blocks} that have expired, or are no longer wanted here. */
 final class Pruner {
@@ -57,8 +60,22 @@ final class Pruner {
     boolean isDone = true;
     boolean hasChanged = false;
     slot.notDueBefore = 0;
+    long amended = Math.max(own.upkeep().amended(), confirmed.upkeep().amended());
+    boolean mustWeigh =
+        amended > floor && cutoff.isBeyondTheSize(slot.name, confirmed, slot.oldestBytes);
+    Excess excess = mustWeigh ? excessOf(slot, own, confirmed, cutoff) : null;
+    Predicate<Block> mayGo =
+        block -> {
+          boolean isSizeSure =
+              block.after() >= amended || (excess != null && block.last() <= excess.through());
+          return (isSizeSure
+                  ? cutoff.covers(slot.name, confirmed, block)
+                  : cutoff.coversAtAnySize(
+                      slot.name, confirmed, block.timeMillis(), block.bytesThrough()))
+              && isNeedless(slot, confirmed, block, cutoff);
+        };
     if (cutoff.covers(slot.name, confirmed, slot.oldestMillis, slot.oldestBytes)) {
-      isDone = deleteWhile(slot, Discarding.EXPIRED, it -> mayGo(slot, confirmed, it, cutoff));
+      isDone = deleteWhile(slot, Discarding.EXPIRED, mayGo);
       long keptUntil = slot.oldestMillis + cutoff.keptOf(slot.name, confirmed).millis();
       if (slot.floor > floor
           && slot.oldestMillis != LogSlot.NEVER
@@ -68,20 +85,45 @@ final class Pruner {
       stepsBack.computeIfPresent(slot.name, (_, step) -> step.after() > slot.floor ? step : null);
       hasChanged = true;
     }
+    if (excess != null && slot.notDueBefore == 0) { // Or else something holds the next block.
+      isDone &= excess.isAll();
+      if (isDone && slot.oldestBytes != LogSlot.NEVER) {
+        long asIfAppended = confirmed.newest().bytesBefore() - excess.bytesLeft();
+        slot.oldestBytes = Math.max(slot.oldestBytes, asIfAppended);
+      }
+    }
     Block newest = own.newest();
-    if (slot.oldestMillis == LogSlot.NEVER
-        && newest.hasRecords()
-        && mayGo(slot, confirmed, newest, cutoff)) {
+    if (slot.oldestMillis == LogSlot.NEVER && newest.hasRecords() && mayGo.test(newest)) {
       slot.setNewest(own, newest.withRecords(Bytes.EMPTY));
       slot.raiseFloor(newest.after()); // The block itself may have come to nothing.
       remains.onRecordsLeft(Discarding.EXPIRED);
       hasChanged = true;
     }
-    if (!hasChanged && slot.notDueBefore == 0) { // Its own head is behind a raise.
+    boolean isBehind = !hasChanged || (mustWeigh && excess == null); // A raise, or amendments.
+    if (isBehind && slot.notDueBefore == 0) {
       lookAgainLater(slot, Math.min(slot.oldestMillis, newest.timeMillis()), cutoff);
     }
     entries.write(slot);
     return isDone;
+  }
+
+  /**
+   * Null unless this disk shows all amendments that either head knows of. A gap only makes a log
+   * weigh less here, and so does leaving out what was appended after the confirmed head.
+   */
+  private @Nullable Excess excessOf(LogSlot slot, Chain own, Chain confirmed, Cutoff cutoff) {
+    if (slot.amended < Math.max(own.upkeep().amended(), confirmed.upkeep().amended())
+        || slot.top > own.newest().after()
+        || !own.epoch().equals(confirmed.epoch())) {
+      return null;
+    }
+    OptionalLong bytes = runs.sizes.weigh(slot);
+    if (bytes.isEmpty()) {
+      return new Excess(slot.floor, 0, false);
+    }
+    long later = Math.max(0, own.newest().bytesBefore() - confirmed.newest().bytesBefore());
+    return runs.sizes.excessOf(
+        slot, bytes.getAsLong() - later, cutoff.keptOf(slot.name, confirmed).bytes());
   }
 
   private static void lookAgainLater(LogSlot slot, long writtenMillis, Cutoff cutoff) {
@@ -101,11 +143,11 @@ final class Pruner {
         });
   }
 
-  /** If only its keys or its reader keep a block, the slot is looked at again later. */
-  private boolean mayGo(LogSlot slot, Chain chain, Block block, Cutoff cutoff) {
-    if (!cutoff.covers(slot.name, chain, block)) {
-      return false;
-    }
+  /**
+   * For a block beyond the limits. If its keys or its reader keep it, the slot is looked at again
+   * later.
+   */
+  private boolean isNeedless(LogSlot slot, Chain chain, Block block, Cutoff cutoff) {
     KeptLimits kept = cutoff.keptOf(slot.name, chain);
     if (kept.keepsUnmarked(chain, block.last())) {
       lookAgainLater(slot, block.timeMillis(), cutoff);
@@ -247,6 +289,9 @@ final class Pruner {
     remains.onRecordsLeft(Discarding.DROPPED);
     deleteStrays(slot, stray -> stray.last() > offset);
     Amender.doubtAbove(slot, offset);
+    if (slot.oldestBytes != LogSlot.NEVER) {
+      slot.oldestBytes = 0; // It may have been raised by bytes of the other history.
+    }
     slot.floor = Math.min(slot.floor, offset);
     slot.whole = Math.min(slot.whole, offset);
     slot.top = Math.min(slot.top, offset);

@@ -26,6 +26,7 @@ final class RunRows {
   private static final int MOST_HEADER_BYTES =
       1 + Extent.MOST_BYTES + PackedOutput.MOST_BYTES_A_NUMBER;
 
+  final RunSizes sizes;
   private final Draft draft;
   private final Payloads payloads;
   private final Remains remains;
@@ -37,6 +38,7 @@ final class RunRows {
     this.draft = draft;
     this.payloads = payloads;
     this.remains = remains;
+    sizes = new RunSizes(draft, this);
   }
 
   /**
@@ -48,7 +50,7 @@ final class RunRows {
     ByteBuffer out = payloads.begin(key, run.position());
     int from = out.position();
     RunOutline.split(run, outline.begin(mostBytes), out);
-    draft.count(run.position());
+    count(key, run.position());
     return put(key, header(payloads.end(key, from), run.position(), mostBytes).putAll(outline));
   }
 
@@ -131,14 +133,23 @@ final class RunRows {
 
   void delete(byte[] key, byte[] stored, Discarding why) {
     draft.delete(key);
-    var in = new PackedInput(stored, 0);
-    if (extentIn(in) instanceof Extent extent) {
-      draft.count(-in.getPacked());
+    count(key, -plainBytesOf(stored));
+    if (extentIn(new PackedInput(stored, 0)) instanceof Extent extent) {
       remains.onExtentLeft(key, extent, why);
     } else {
-      draft.count(-stored.length);
       remains.onPlainRunLeft(why);
     }
+  }
+
+  /** The sum of its blocks' weights. */
+  static long plainBytesOf(byte[] stored) {
+    var in = new PackedInput(stored, 0);
+    return extentIn(in) == null ? stored.length : in.getPacked();
+  }
+
+  private void count(byte[] key, long bytes) {
+    draft.count(bytes);
+    sizes.onChanged(key, bytes);
   }
 
   /** A run that has grown is split, or each edit would cost as much as all before it. */

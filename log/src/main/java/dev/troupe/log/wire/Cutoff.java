@@ -36,12 +36,24 @@ public record Cutoff(long millis, List<Rule> rules) {
     return KeptLimits.ALL;
   }
 
-  /** Whether a block of this time may go, which ends after so many bytes of its log. */
+  /**
+   * Whether a block of this time may go, which ends after so many bytes of its log. If amendments
+   * follow it, see {@link #coversAtAnySize}.
+   */
   public boolean covers(Bytes name, Chain chain, long timeMillis, long bytesThrough) {
-    KeptLimits kept = keptOf(name, chain);
-    return timeMillis <= millis - kept.millis()
-        || bytesThrough <= chain.upkeep().cutBytes()
-        || bytesThrough <= chain.newest().bytesBefore() - kept.bytes();
+    return coversAtAnySize(name, chain, timeMillis, bytesThrough)
+        || isBeyondTheSize(name, chain, bytesThrough);
+  }
+
+  /** Whether it is too old, or cut. Only a seat that weighs its blocks can tell more. */
+  public boolean coversAtAnySize(Bytes name, Chain chain, long timeMillis, long bytesThrough) {
+    return timeMillis <= millis - keptOf(name, chain).millis()
+        || bytesThrough <= chain.upkeep().cutBytes();
+  }
+
+  /** By all that was appended after so many bytes, be it still there or not. */
+  public boolean isBeyondTheSize(Bytes name, Chain chain, long bytesThrough) {
+    return bytesThrough <= chain.newest().bytesBefore() - keptOf(name, chain).bytes();
   }
 
   public boolean covers(Bytes name, Chain chain, Block block) {

@@ -14,6 +14,7 @@ public sealed interface LogQuestion {
    *     to it
    * @param hiding pass over the blocks of this {@linkplain Hiding#packed packed} one, as if they
    *     were gone
+   * @param weighs tell {@link LogReply.Fetched#goneBytes} too
    */
   record Fetch(
       Bytes name,
@@ -24,7 +25,8 @@ public sealed interface LogQuestion {
       int enoughBytes,
       Detail detail,
       long amended,
-      List<Long> hiding)
+      List<Long> hiding,
+      boolean weighs)
       implements LogQuestion {
     /** For one who applies the amendments itself. */
     public Fetch(
@@ -44,11 +46,18 @@ public sealed interface LogQuestion {
           enoughBytes,
           keysOnly ? Detail.OUTLINES : Detail.WHOLE,
           0,
-          List.of());
+          List.of(),
+          false);
     }
 
     public Fetch above(long offset) {
-      return new Fetch(name, epoch, known, offset, through, enoughBytes, detail, amended, hiding);
+      return new Fetch(
+          name, epoch, known, offset, through, enoughBytes, detail, amended, hiding, weighs);
+    }
+
+    public Fetch weighing() {
+      return new Fetch(
+          name, epoch, known, after, through, enoughBytes, detail, amended, hiding, true);
     }
 
     public boolean keysOnly() {

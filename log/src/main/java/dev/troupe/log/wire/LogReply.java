@@ -14,16 +14,26 @@ public sealed interface LogReply {
    * @param isOfRoster whether the seat served the asker's roster
    * @param hasForgotten whether it has lost its store, and has yet to fetch all its blocks again
    * @param floor all records up to this offset have expired for good, be they asked for or not
+   * @param goneBytes of all that was ever appended, at least so much has expired or was replaced
    */
   record Fetched(
-      List<Block> blocks, long goneThrough, boolean isOfRoster, boolean hasForgotten, long floor)
+      List<Block> blocks,
+      long goneThrough,
+      boolean isOfRoster,
+      boolean hasForgotten,
+      long floor,
+      long goneBytes)
       implements LogReply {
     public Fetched(List<Block> blocks, long goneThrough, boolean isOfRoster, long floor) {
-      this(blocks, goneThrough, isOfRoster, false, floor);
+      this(blocks, goneThrough, isOfRoster, false, floor, 0);
     }
 
     public Fetched havingForgotten(boolean has) {
-      return new Fetched(blocks, goneThrough, isOfRoster, has, floor);
+      return new Fetched(blocks, goneThrough, isOfRoster, has, floor, goneBytes);
+    }
+
+    public Fetched withGoneBytes(long bytes) {
+      return new Fetched(blocks, goneThrough, isOfRoster, hasForgotten, floor, bytes);
     }
   }
 

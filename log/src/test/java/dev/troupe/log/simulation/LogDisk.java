@@ -40,7 +40,7 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
       new TreeMap<>(Arrays::compareUnsigned);
   private @Nullable Entries recovered;
   private long recoveredVersion;
-  private boolean isNearlyFull;
+  private long freeBytes = Long.MAX_VALUE;
   private long payloadBytesRead;
   private long memoryBytes = super.memoryBytes();
   private IntConsumer onWritten = _ -> {};
@@ -198,12 +198,17 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
 
   /** From now on it says so, or not. */
   public void setNearlyFull(boolean isIt) {
-    isNearlyFull = isIt;
+    setFreeBytes(isIt ? 0 : Long.MAX_VALUE);
+  }
+
+  /** From now on it says so, whatever it holds. */
+  public void setFreeBytes(long bytes) {
+    freeBytes = bytes;
   }
 
   @Override
   public long freeBytes() {
-    return isNearlyFull ? 0 : Long.MAX_VALUE;
+    return freeBytes;
   }
 
   /** The entries that a start would find in what is synced. */

@@ -89,7 +89,8 @@ class VolumesTest {
             1 << 20,
             Detail.KEYS,
             0,
-            List.of());
+            List.of(),
+            false);
 
     List<Block> found = entries().blocks().read(0, fetch, true).blocks();
 
