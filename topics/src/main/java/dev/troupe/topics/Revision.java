@@ -23,7 +23,11 @@ public sealed interface Revision {
   @TypeName("dev.troupe.topics.Replaced")
   record Replaced(long by, long timeMillis) implements Revision {}
 
-  /** The event's message is the new form of the one at this offset. */
+  /**
+   * The event's message is the new form of the one at this offset. Once that has expired, history
+   * and subscribers get an empty place instead. An export and a scan still get it, and it can be
+   * withdrawn by its own offset.
+   */
   @TypeName("dev.troupe.topics.Replacement")
   record Replacement(long offset) implements Revision {}
 

@@ -26,12 +26,18 @@ public final class Tip {
   /** If not, its head may yet come to nothing. */
   final boolean isDecided;
 
+  final boolean isRevealing;
   private final Chain chain;
   private final Cutoff cutoff;
 
   /** The cutoff was noted before the chain was confirmed. */
   Tip(Chain chain, Mark end, Cutoff cutoff, boolean isDecided) {
+    this(chain, end, cutoff, isDecided, false);
+  }
+
+  private Tip(Chain chain, Mark end, Cutoff cutoff, boolean isDecided, boolean isRevealing) {
     this.isDecided = isDecided;
+    this.isRevealing = isRevealing;
     this.chain = chain;
     this.cutoff = cutoff;
     epoch = chain.epoch();
@@ -41,10 +47,10 @@ public final class Tip {
 
   /**
    * The same for erasures and exports. They must see all that a seat still has, since a higher
-   * limit would show it again.
+   * limit would show it again. That includes an amendment whose record has expired.
    */
   public Tip revealing() {
-    return new Tip(chain, end, Cutoff.NOTHING, isDecided);
+    return new Tip(chain, end, Cutoff.NOTHING, isDecided, true);
   }
 
   List<Long> hiding(Bytes name) {

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.DecodeException;
+import dev.troupe.log.runtime.CarriedCopies;
+import dev.troupe.log.runtime.Tip;
 import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Context;
@@ -92,7 +94,7 @@ final class EntityReviser<E> implements Reviser<E> {
     var next = new Frame.Verbatim(Messages.frozen(message), encoded(message));
     add(
         ticket,
-        head -> read(offset, head),
+        head -> read(offset, head, log.held().tip()),
         (_, found) ->
             standing(found.stream().toList()).stream()
                 .filter(StoredEntry::isMessage)
@@ -226,17 +228,20 @@ final class EntityReviser<E> implements Reviser<E> {
             });
   }
 
-  private CompletableFuture<Optional<StoredEntry>> read(long offset, Position head) {
+  private CompletableFuture<Optional<StoredEntry>> read(long offset, Position head, Tip tip) {
     return offset < 1 || offset > head.offset()
         ? completedFuture(Optional.empty())
-        : log.entryAt(offset);
+        : log.entryAt(offset, tip);
   }
 
-  /** It keeps none of their texts, which may be large. */
+  /** For a withdrawal, which takes expired messages too, and needs none of their texts. */
   private CompletableFuture<List<StoredEntry>> readAll(Collection<Long> offsets, Position head) {
+    Tip tip = log.held().tip().revealing();
     var reads =
         offsets.stream()
-            .map(offset -> read(offset, head).thenApply(it -> it.map(StoredEntry::withoutMessage)))
+            .map(
+                offset ->
+                    read(offset, head, tip).thenApply(it -> it.map(StoredEntry::withoutMessage)))
             .toList();
     return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
         .thenApply(_ -> reads.stream().flatMap(it -> it.resultNow().stream()).toList());
@@ -258,9 +263,11 @@ final class EntityReviser<E> implements Reviser<E> {
 
     /** {@code of} is the offset of the message that it is or replaces. */
     void empty(long offset, long millis, long of) {
-      Key key = of == offset ? null : StoredEntry.naming(of);
-      emptied.put(
-          offset, TopicEntry.encode(key, millis, Withdrawal.NONE, encodedPlaceholder, codec));
+      emptied.put(offset, emptyPlace(of == offset ? null : StoredEntry.naming(of), millis));
+    }
+
+    private Bytes emptyPlace(@Nullable Key key, long millis) {
+      return TopicEntry.encode(key, millis, Withdrawal.NONE, encodedPlaceholder, codec);
     }
 
     void emptyNoticeOf(StoredEntry message) {
@@ -278,6 +285,7 @@ final class EntityReviser<E> implements Reviser<E> {
     public NavigableMap<Long, Bytes> replacements(long offset, long millis) {
       var all = new TreeMap<>(emptied);
       if (edit instanceof Edit(var original, var message)) {
+        all.put(CarriedCopies.ITSELF, emptyPlace(StoredEntry.naming(original.offset()), millis));
         all.put(
             original.offset(),
             TopicEntry.encode(

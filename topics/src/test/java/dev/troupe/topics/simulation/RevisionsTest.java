@@ -221,6 +221,31 @@ class RevisionsTest {
     assertThat(nodes.withdraw(first)).isEqualTo(Reviser.GONE);
   }
 
+  /** T2439. */
+  @Test
+  void anEditEndsWithItsMessageButCanStillBeWiped() {
+    keep(new TopicLimits(ofSeconds(240), null));
+    nodes.ask(null, ticket -> new Say("secret", ticket));
+    nodes.simulation.runFor(ofSeconds(220));
+    long other = nodes.say("other");
+    long edit = offsetIn(nodes.ask(null, ticket -> new Replace(1, "secret too", ticket)));
+    nodes.replace(other, "another");
+    assertThat(nodes.history()).contains("1 is secret too");
+
+    for (int look = 0; look < 2; look++) { // First it is only hidden, and then deleted.
+      nodes.simulation.runFor(ofSeconds(look == 0 ? 22 : 60));
+      var heard = new ArrayList<Event<String>>();
+      subscribe(From.after(new Position(0, 0)), heard);
+
+      assertThat(nodes.history()).containsExactly("another by 4", "gone []", "2 is another");
+      assertThat(heard.toString()).contains("another").doesNotContain("secret");
+    }
+
+    assertThat(nodes.withdraw(edit)).isInstanceOf(Receipt.Accepted.class);
+    nodes.simulation.runFor(ofSeconds(70));
+    assertThat(nodes.onDisks()).contains("another").doesNotContain("secret");
+  }
+
   /** T2437. */
   @Test
   void theOwnersMemoryKeepsToTheTopicsLimits() {
