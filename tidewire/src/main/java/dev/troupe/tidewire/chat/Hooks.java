@@ -39,7 +39,8 @@ public interface Hooks {
 
   /**
    * Whether a member may send this {@linkplain Request.Signal signal}. By default it may if it
-   * could post that data. It runs in the member's session. If it throws, the signal is unavailable.
+   * could post that data. It runs in a process of its own, so it may block, but the signal waits
+   * for 3 s at most. If it throws, the signal is unavailable.
    */
   default boolean maySignal(String user, String room, String data) {
     return mayPost(room, new Post(user, "", data, 0));

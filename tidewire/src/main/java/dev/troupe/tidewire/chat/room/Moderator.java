@@ -15,6 +15,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ public final class Moderator {
   private final Node node;
   private final Hooks hooks;
   private final boolean mayBlock;
+  private final boolean mayBlockOnSignals;
   private final boolean isOn;
   private final FairShares waitingBytes = new FairShares(MOST_BYTES);
 
@@ -60,6 +62,9 @@ public final class Moderator {
     this.node = node;
     this.hooks = hooks;
     mayBlock = Verdicts.overrides(hooks, "mayPost", String.class, Post.class);
+    mayBlockOnSignals =
+        mayBlock
+            || Verdicts.overrides(hooks, "maySignal", String.class, String.class, String.class);
     isOn = mayBlock || Verdicts.overrides(hooks, "checkPost", String.class, Post.class);
   }
 
@@ -101,6 +106,19 @@ public final class Moderator {
     return check.ruling();
   }
 
+  /** Whether a signal is allowed. It fails if the hooks do, or take too long. */
+  public CompletableFuture<Boolean> checkSignal(String user, String room, String data) {
+    CompletableFuture<Boolean> first =
+        mayBlockOnSignals
+            ? askInAProcess(user, () -> hooks.maySignal(user, room, data))
+            : completedFuture(true);
+    return Verdicts.inTime(
+        () ->
+            first.thenCompose(
+                isAllowed ->
+                    isAllowed ? hooks.checkSignal(user, room, data) : completedFuture(false)));
+  }
+
   /** The room itself knows a retry from now on. */
   void onPublished(String room, Key key) {
     synchronized (kept) {
@@ -122,7 +140,10 @@ public final class Moderator {
   }
 
   private CompletableFuture<Ruling> ask(String room, Post post) {
-    CompletableFuture<Boolean> first = mayBlock ? askInAProcess(room, post) : completedFuture(true);
+    CompletableFuture<Boolean> first =
+        mayBlock
+            ? askInAProcess(post.author(), () -> hooks.mayPost(room, post))
+            : completedFuture(true);
     return Verdicts.of(
             () ->
                 first.thenCompose(
@@ -131,15 +152,14 @@ public final class Moderator {
         .orTimeout(LONGEST_CHECK.toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  private CompletableFuture<Boolean> askInAProcess(String room, Post post) {
-    if (!blocked.tryTake(post.author(), 1)) {
+  private CompletableFuture<Boolean> askInAProcess(String author, Supplier<Boolean> hook) {
+    if (!blocked.tryTake(author, 1)) {
       return CompletableFuture.failedFuture(
           new RejectedExecutionException("Too many calls of mayPost have not returned"));
     }
     var answer = new CompletableFuture<Boolean>();
-    var _ = answer.whenComplete((_, _) -> blocked.release(post.author(), 1));
-    node.spawn(
-        Script.of(_ -> answer.completeAsync(() -> hooks.mayPost(room, post), Runnable::run)));
+    var _ = answer.whenComplete((_, _) -> blocked.release(author, 1));
+    node.spawn(Script.of(_ -> answer.completeAsync(hook, Runnable::run)));
     return answer;
   }
 

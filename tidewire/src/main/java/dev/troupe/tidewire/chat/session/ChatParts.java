@@ -13,6 +13,7 @@ import dev.troupe.tidewire.chat.presence.Attendance;
 import dev.troupe.tidewire.chat.presence.Disconnections;
 import dev.troupe.tidewire.chat.presence.Witnesses;
 import dev.troupe.tidewire.chat.room.Corrections;
+import dev.troupe.tidewire.chat.room.Moderator;
 import dev.troupe.tidewire.chat.room.Room;
 import dev.troupe.tidewire.conversation.Conversations;
 import dev.troupe.tidewire.conversation.ReadMarks;
@@ -33,6 +34,7 @@ public record ChatParts(
     Hooks hooks,
     boolean keepsPosts,
     EntityTopics<Room.Command, Post> rooms,
+    Moderator moderator,
     Corrections corrections,
     Topics<Signals.Signal> signals,
     Memberships memberships,

@@ -5,7 +5,6 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.TypeName;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Client;
-import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Done;
@@ -14,13 +13,14 @@ import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.tidewire.chat.Request;
 import dev.troupe.tidewire.chat.SessionMessage;
 import dev.troupe.tidewire.chat.room.Room;
-import dev.troupe.tidewire.chat.room.Verdicts;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Feed;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -55,6 +55,8 @@ public final class Signals {
   /** Signals that wait for their checks. */
   private static final int MOST_CHECKING = 16;
 
+  private record Check(Request.Signal request, CompletableFuture<Boolean> verdict) {}
+
   private static final class Listening {
     final Feed feed;
     @Nullable Position last;
@@ -78,7 +80,7 @@ public final class Signals {
   private final Client client;
   private final Predicate<String> isOpen;
   private final Map<String, Listening> rooms = HashMap.newHashMap(1);
-  private int checking;
+  private final Queue<Check> checking = new ArrayDeque<>(0);
 
   /** {@code isOpen} says whether a room is live, and the user surely still in it. */
   Signals(Context<SessionMessage> self, ChatParts chat, Client client, Predicate<String> isOpen) {
@@ -90,29 +92,26 @@ public final class Signals {
 
   /** The user must be a member. */
   void send(Request.Signal request) throws Exception {
-    if (checking >= MOST_CHECKING) {
+    if (checking.size() >= MOST_CHECKING) {
       client.onNotice(new Refused(request.tag(), Refusal.OVERLOADED));
       return;
     }
-    CompletableFuture<Boolean> verdict = Verdicts.inTime(() -> check(request));
+    CompletableFuture<Boolean> verdict =
+        chat.moderator().checkSignal(client.user(), request.room(), request.data());
+    checking.add(new Check(request, verdict));
     if (verdict.isDone()) {
-      onChecked(request, verdict);
-      return;
+      sendThoseChecked();
+    } else {
+      self.onComplete(verdict.handle((_, _) -> true), _ -> sendThoseChecked());
     }
-    checking++;
-    self.onComplete(
-        verdict.handle((_, _) -> true),
-        _ -> {
-          checking--;
-          onChecked(request, verdict);
-        });
   }
 
-  private CompletableFuture<Boolean> check(Request.Signal request) {
-    Hooks hooks = chat.hooks();
-    return hooks.maySignal(client.user(), request.room(), request.data())
-        ? hooks.checkSignal(client.user(), request.room(), request.data())
-        : CompletableFuture.completedFuture(false);
+  /** In the order in which they came, so that "typing" does not overtake "stopped". */
+  private void sendThoseChecked() throws Exception {
+    while (checking.peek() instanceof Check next && next.verdict().isDone()) {
+      checking.remove();
+      onChecked(next.request(), next.verdict());
+    }
   }
 
   private void onChecked(Request.Signal request, CompletableFuture<Boolean> verdict)
