@@ -45,8 +45,9 @@ public sealed interface Event<E> {
 
   /**
    * The subscriber has caught up, at this position. It comes after the subscription's first replay,
-   * and again after each {@link Suspended} or {@link Gap}, unless that is for one {@linkplain
-   * Cause#UNREADABLE unreadable} message.
+   * which has all that was accepted before the subscription began, in the form that it then had or
+   * a later one, and again after each {@link Suspended} or {@link Gap}, unless that is for one
+   * {@linkplain Cause#UNREADABLE unreadable} message.
    */
   record Live<E>(String topic, Position position) implements Event<E> {}
 

@@ -12,8 +12,10 @@ import java.time.Duration;
  * lapses sooner, after 2 s at the soonest. The lapse ends once the {@link #backlog} has been under
  * a second for a second. A process that is slow or blocked by itself does not count.
  *
- * <p>During a lapse no subscriber can rely on being live, and none may get a turn to hear of it. So
- * whoever serves clients {@linkplain #watch watches} from outside, and tells them.
+ * <p>A lapse suspends those who have {@linkplain Subscribable#subscribe subscribed}. Their messages
+ * go on, and they are live again at its end. But a process hears of it only in a turn, after the
+ * mail that it has, and a {@link Reader} knows nothing of it. So whoever serves clients {@linkplain
+ * #watch watches} from outside, and tells them.
  */
 public interface Lateness {
   /** The longest that such work had waited on this node, at the last look. */

@@ -15,9 +15,21 @@ import java.util.function.BiFunction;
 public interface Reader<E> {
   /**
    * Begins to read a topic, unless it does so already. Nothing happens until an update of that
-   * topic comes; see {@link Feed#repeatHead}.
+   * topic comes; see {@link Feed#repeatHead}. From a position, the topic is live only with all that
+   * was accepted before this call. From {@linkplain From#now now}, it begins where its feed stands.
    */
   void add(String topic, From from);
+
+  /**
+   * The same for a request that came earlier, by the node's {@link
+   * dev.troupe.process.Processes#nanoTime clock}. Wherever the topic begins, it is live only with
+   * all that was accepted before the request. Have the feed repeat its head: one on this node that
+   * has begun or done so since the request vouches for that, which spares the reader a question to
+   * the owner.
+   */
+  default void add(String topic, From from, long askedAt) {
+    add(topic, from);
+  }
 
   /**
    * Forgets a topic. Its updates are ignored from now on. If it was live and behind, the process

@@ -1,5 +1,6 @@
 package dev.troupe.topics;
 
+import dev.troupe.process.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +25,23 @@ public sealed interface Update<E>
    * @param succession which epoch came before this one, if that is known
    * @param silentMillis for how long the feed has passed on no messages, though there may have been
    *     some. That counts against the time that a reader has to catch up before it is suspended.
+   * @param feedNode null if the head's age is not known
+   * @param asOf when the topic was last known to stand no further, by that node's steady clock
    */
   record Head<E>(
-      String topic, Position position, @Nullable Succession succession, long silentMillis)
+      String topic,
+      Position position,
+      @Nullable Succession succession,
+      long silentMillis,
+      @Nullable NodeId feedNode,
+      long asOf)
       implements Update<E> {
+    /** A head of unknown age. A reader that has yet to be live asks the owner. */
+    public Head(
+        String topic, Position position, @Nullable Succession succession, long silentMillis) {
+      this(topic, position, succession, silentMillis, null, 0);
+    }
+
     /** A head that follows no silence. */
     public Head(String topic, Position position, @Nullable Succession succession) {
       this(topic, position, succession, 0);

@@ -112,6 +112,11 @@ public final class LockHolder {
     return now < allValidUntil || hold.isValid(now);
   }
 
+  /** Whether every hold is valid, but for those whose loss has been reported. Thread-safe. */
+  public boolean areAllValid() {
+    return rpc.now() < allValidUntil;
+  }
+
   /**
    * Whether every seat has granted the hold, but for those that have been silent for a whole lease.
    * A lease may still be opening.

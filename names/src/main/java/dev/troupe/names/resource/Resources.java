@@ -44,6 +44,12 @@ public interface Resources {
     return locate(kind, id, likely, false, false);
   }
 
+  /**
+   * Whether no other node can hold the name of any resource here that has yet to be released. It
+   * may say no for a moment without cause, as while leases are being lost.
+   */
+  boolean holdsAllNames();
+
   /** Whether a member that is out of reach is known to have held no name a moment ago. */
   boolean hasLapsed(NodeId member);
 

@@ -28,9 +28,6 @@ record DeliveryAudit(
   /** A post is owed to members who stay this long, and a loss is signalled within it. */
   static final long FIVE_SECONDS = 5_000_000;
 
-  /** Between healthy nodes a post is on its way for far less than this. */
-  private static final long ONE_SECOND = 1_000_000;
-
   /**
    * Checks one client.
    *
@@ -237,15 +234,18 @@ record DeliveryAudit(
 
   /** Otherwise a system could end the timing of a sign-in, or of a recovery, by saying so early. */
   private void checkHadCaughtUp(Stretch before, Stretch live) {
-    if (live.last() == live.after() || explanations.isOverloaded(live.from() / 1e6)) {
+    if (live.last() == live.after()) {
       return;
     }
-    long oldest = lastAwake(live.seat(), live.from()) - FIVE_SECONDS;
-    if (before.began() == Cause.SIGNING_IN && !explanations.isStalling(live.from() / 1e6)) {
-      oldest = Math.max(oldest, before.from() - ONE_SECOND);
+    long oldest =
+        explanations.isOverloaded(live.from() / 1e6)
+            ? Long.MIN_VALUE
+            : lastAwake(live.seat(), live.from()) - FIVE_SECONDS;
+    if (before.began() == Cause.SIGNING_IN) {
+      oldest = Math.max(oldest, before.from()); // No load or fault excuses an older answer.
     }
-    long answered = posts.at(live.epoch(), live.after() + 1).map(Known::answered).orElse(oldest);
-    if (answered + skew < oldest) {
+    if (posts.at(live.epoch(), live.after() + 1).orElse(null) instanceof Known next
+        && next.answered() + skew < oldest) {
       findings.violation("A room was called live before the client had caught up", live);
     }
   }

@@ -159,13 +159,6 @@ public final class Explanations {
         && latestFelt(time).isEmpty();
   }
 
-  /** Whether a cut, a pause or a reset, however short, may be holding up posts. */
-  boolean isStalling(double time) {
-    return world.workload().events(Fault.class).stream()
-        .filter(fault -> isCut(fault) || fault instanceof Event.Reset)
-        .anyMatch(fault -> isFelt(fault, time));
-  }
-
   /**
    * Whether a cut or a pause went on for over 5 s after the first time, and ended by the second.
    */

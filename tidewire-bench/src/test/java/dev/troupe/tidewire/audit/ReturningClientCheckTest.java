@@ -240,6 +240,21 @@ class ReturningClientCheckTest {
     assertThat(story.verdict(folder).complaints()).singleElement().asString().contains("caught up");
   }
 
+  @Test
+  void soIsLiveWithoutAPostFromJustBeforeTheSignIn() throws IOException {
+    Story story = new Story(KILL);
+    story.deliver(story.post());
+    Position before = story.head;
+    story.at(12.8);
+    Posted missed = story.post();
+    story.at(10);
+    story.moveAt(13);
+    story.client.live(0, before);
+    story.deliver(missed);
+
+    assertThat(story.verdict(folder).complaints()).singleElement().asString().contains("caught up");
+  }
+
   /** The client loses its node at 10 s and signs in at 13 s. Returns a post of the time between. */
   private static Posted displace(Story story) {
     story.deliver(story.post());

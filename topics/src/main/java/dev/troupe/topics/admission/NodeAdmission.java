@@ -161,8 +161,8 @@ public final class NodeAdmission implements AdmissionControl {
   }
 
   /** The answer to a peer's ping. */
-  public TopicMessage.Pong pong(long ofRound) {
-    return new TopicMessage.Pong(ofRound, lock.get(window::calmPerSecond));
+  public TopicMessage.Pong pong(long ofRound, boolean holdsAllNames) {
+    return new TopicMessage.Pong(ofRound, lock.get(window::calmPerSecond), holdsAllNames);
   }
 
   /** From the network's thread. */

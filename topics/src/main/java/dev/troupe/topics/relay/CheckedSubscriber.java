@@ -1,5 +1,7 @@
 package dev.troupe.topics.relay;
 
+import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.MailboxFit;
 import dev.troupe.process.runtime.ReceiverRows;
 import dev.troupe.process.spi.AnyPid;
 import dev.troupe.topics.Event;
@@ -12,11 +14,17 @@ import java.util.function.Function;
 /** A plain subscriber. Its cursor is kept here, so its mailbox gets only finished events. */
 final class CheckedSubscriber extends RelaySubscriber implements PageWaiter {
   private final Cursor cursor;
+  private final long askedAt;
   private final Function<Event<Object>, ?> toMessage;
 
-  CheckedSubscriber(AnyPid<Object> process, Cursor cursor, Function<Event<Object>, ?> toMessage) {
+  /** Whether it has been suspended for a lapse, of which its cursor knows nothing. */
+  private volatile boolean isLiveTakenBack;
+
+  CheckedSubscriber(
+      AnyPid<Object> process, Cursor cursor, long askedAt, Function<Event<Object>, ?> toMessage) {
     super(process);
-    this.cursor = cursor;
+    this.cursor = cursor.awaitOwner();
+    this.askedAt = askedAt;
     this.toMessage = toMessage;
   }
 
@@ -30,7 +38,9 @@ final class CheckedSubscriber extends RelaySubscriber implements PageWaiter {
     if (hasRoom()) {
       cursor.onMessage(entry.position());
       tellEvents(delivery);
-      sendIfNext(entry, delivery);
+      if (!cursor.awaitsOwner()) {
+        sendIfNext(entry, delivery);
+      }
       fetchIfBehind(0);
     }
   }
@@ -38,6 +48,9 @@ final class CheckedSubscriber extends RelaySubscriber implements PageWaiter {
   @Override
   void onHead(Update.Head<Object> head, RelayDelivery delivery) {
     if (hasRoom()) {
+      if (relay().kind.isFresh(head, askedAt)) {
+        cursor.onFeedIsFresh();
+      }
       cursor.onHead(head.position(), head.succession());
       tellEvents(delivery);
       fetchIfBehind(head.silentMillis());
@@ -47,7 +60,10 @@ final class CheckedSubscriber extends RelaySubscriber implements PageWaiter {
   /** The silence before such a head is of its own making. */
   @Override
   void onOwnHead(Update.Head<Object> head, RelayDelivery delivery) {
-    onHead(new Update.Head<>(head.topic(), head.position(), head.succession()), delivery);
+    onHead(
+        new Update.Head<>(
+            head.topic(), head.position(), head.succession(), 0, head.feedNode(), head.asOf()),
+        delivery);
   }
 
   /** It has as much mail as it can take, so it is not waiting for any. */
@@ -61,6 +77,28 @@ final class CheckedSubscriber extends RelaySubscriber implements PageWaiter {
     if (cursor.onSuspended()) {
       delivery.send(process, suspension, toMessage);
       keepDeadline(0);
+    }
+  }
+
+  /**
+   * From any thread, once the node has lapsed. A step that makes it live meanwhile finds the lapse
+   * afterwards, and calls this too. One whose mailbox is full is not waiting for anything.
+   */
+  void takeLiveBack(Event.Suspended<Object> suspension, RelayDelivery delivery) {
+    if (cursor.isLive()
+        && !isCancelled()
+        && MailboxFit.of(process, RelayDelivery.NOTICE_BYTES) == MailboxFit.NOW) {
+      isLiveTakenBack = true;
+      delivery.send(process, suspension, toMessage);
+    }
+  }
+
+  @Override
+  void onCaughtUp() {
+    if (isLiveTakenBack) {
+      isLiveTakenBack = false;
+      var _ = cursor.onSuspended();
+      tellAgain();
     }
   }
 
@@ -88,6 +126,11 @@ final class CheckedSubscriber extends RelaySubscriber implements PageWaiter {
   }
 
   @Override
+  public boolean hasAskedAfter(long time) {
+    return askedAt - time > 0;
+  }
+
+  @Override
   public boolean isGone() {
     return hasLeft();
   }
@@ -95,6 +138,9 @@ final class CheckedSubscriber extends RelaySubscriber implements PageWaiter {
   private void tellEvents(RelayDelivery delivery) {
     for (Event<Object> event; hasRoom() && (event = cursor.nextEvent()) != null; ) {
       delivery.send(process, event, toMessage);
+      if (event instanceof Event.Live && relay().kind.table.lateness.hasLapsed()) {
+        takeLiveBack(new Event.Suspended<>(event.topic(), Reason.TIMEOUT), delivery);
+      }
     }
   }
 

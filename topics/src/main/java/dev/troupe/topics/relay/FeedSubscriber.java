@@ -126,7 +126,13 @@ final class FeedSubscriber extends RelaySubscriber implements Feed {
   }
 
   @Override
+  void onHeadComing() {
+    hasUnreadHead = true;
+  }
+
+  @Override
   void onRepeat() {
+    hasUnreadHead = false;
     suspended = false;
   }
 

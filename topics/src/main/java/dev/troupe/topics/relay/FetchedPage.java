@@ -49,7 +49,7 @@ final class FetchedPage {
     this.owner = owner;
     this.asked = asked;
     after = asked;
-    head = rest.getLast().position().offset();
+    head = asked.offset() + rest.size();
     epochs = List.of();
     entries = rest;
     int bytes = RelayDelivery.NOTICE_BYTES;

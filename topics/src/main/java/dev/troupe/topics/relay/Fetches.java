@@ -75,6 +75,7 @@ final class Fetches {
 
   private @Nullable Group open;
   private long opened;
+  private long openedAt;
   private long turns;
   private boolean wasLastForHead;
 
@@ -88,12 +89,17 @@ final class Fetches {
     }
   }
 
+  /** When the last fetch left. */
+  long openedAt() {
+    return openedAt;
+  }
+
   boolean isEmpty() {
     return open == null && waiting.isEmpty() && putOff.isEmpty();
   }
 
   /** Whom to fetch for now. Null if a fetch is open, or nobody waits. */
-  @Nullable Group openNext() {
+  @Nullable Group openNext(long now) {
     if (open != null || waiting.isEmpty()) {
       return null;
     }
@@ -101,6 +107,7 @@ final class Fetches {
     Group next = forHead != null && !wasLastForHead ? forHead : nextInTurn();
     wasLastForHead = next == forHead;
     opened++;
+    openedAt = now;
     remove(next);
     open = next;
     return next;

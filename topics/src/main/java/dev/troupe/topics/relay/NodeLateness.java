@@ -45,7 +45,7 @@ public final class NodeLateness implements Lateness {
    *
    * @param unread for how many nanoseconds all other nodes' frames may have been waiting
    */
-  public void onLook(Backlog.Oldest oldest, long unread, long now) {
+  void onLook(Backlog.Oldest oldest, long unread, long now) {
     boolean hadLapsed = hasLapsed;
     boolean isLate =
         Math.max(oldest.age(), unread) >= TopicTiming.LAPSE_AFTER

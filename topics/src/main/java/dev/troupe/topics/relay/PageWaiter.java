@@ -12,6 +12,11 @@ interface PageWaiter {
   /** Whether it wants no page any more. */
   boolean isGone();
 
+  /** If so, a page whose fetch left at that time may hold what had been erased when it asked. */
+  default boolean hasAskedAfter(long time) {
+    return false;
+  }
+
   /** It should not be given a larger page. */
   default int enoughBytes() {
     return Integer.MAX_VALUE;

@@ -115,7 +115,7 @@ final class Relay extends Upstream {
       }
       subscribers[size++] = subscriber;
       kind.table.subscribers.increment();
-      tellWhereItStands(subscriber, 0);
+      tellOnceConfirmed(subscriber);
     }
     retireIfUnused();
   }
@@ -133,6 +133,18 @@ final class Relay extends Upstream {
     }
     kind.table.subscribers.decrement();
     retireIfUnused();
+  }
+
+  /**
+   * For one that has a new reader. A head that is not confirmed makes that ask the owner itself.
+   */
+  void tellOnceConfirmed(RelaySubscriber subscriber) {
+    if (isFed()) {
+      subscriber.onHeadComing();
+      confirm(_ -> subscriber.tellAgain());
+    } else {
+      subscriber.tellAgain();
+    }
   }
 
   /** The subscriber has been passed over for {@code silentFor} nanoseconds. */
@@ -153,26 +165,44 @@ final class Relay extends Upstream {
     if (waiter instanceof HeadRequest request) {
       request.attachment = attachment();
     }
-    fetches.add(after, waiter, WorkClass.current() == WorkClass.LIVE, needsNews);
+    boolean isTooLate = needsNews || waiter.hasAskedAfter(fetches.openedAt());
+    fetches.add(after, waiter, WorkClass.current() == WorkClass.LIVE, isTooLate);
     if (suspension() != null) {
       waiter.onDelayed(new Update.Delayed<>(id), new RelayDelivery(kind.engine));
     }
     sendFetch();
   }
 
-  /** The same for one of a crowd. What it lacks may be here, and is as good as a repeated head. */
-  void catchUp(Position after, PageWaiter reader) {
-    if (isAttached() && suspension() == null && silentFor() == 0) {
-      List<TopicEntry> rest = tail().after(after);
-      if (!rest.isEmpty()) {
-        var page = new FetchedPage(kind, id, Objects.requireNonNull(link()).node(), after, rest);
-        var delivery = new RelayDelivery(kind.engine);
-        reader.onPage(page, delivery);
-        delivery.finish();
-        return;
-      }
+  /**
+   * The same for one of a crowd. What it lacks may be here, and is as good as a repeated head. So a
+   * reader that {@code awaitsOwner} gets it only once the owner's node has confirmed that.
+   */
+  void catchUp(Position after, PageWaiter reader, boolean awaitsOwner) {
+    if (!hasAllAfter(after) || (!awaitsOwner && after.offset() == offset)) {
+      fetch(after, reader, false);
+    } else if (!awaitsOwner) {
+      sendTail(after, reader);
+    } else {
+      confirm(
+          isConfirmed -> {
+            if (isConfirmed && hasAllAfter(after)) {
+              sendTail(after, reader);
+            } else {
+              kind.fetch(id, after, reader, false);
+            }
+          });
     }
-    fetch(after, reader, false);
+  }
+
+  private boolean hasAllAfter(Position asked) {
+    return isFed() && tail().hasAllAfter(asked);
+  }
+
+  private void sendTail(Position after, PageWaiter reader) {
+    NodeId owner = Objects.requireNonNull(link()).node();
+    var delivery = new RelayDelivery(kind.engine);
+    reader.onPage(new FetchedPage(kind, id, owner, after, tail().after(after)), delivery);
+    delivery.finish();
   }
 
   /** Stays attached until then, so that it can tell that fetch of a cut without a new search. */
@@ -182,6 +212,23 @@ final class Relay extends Upstream {
       after(LINGER, this::lookAtComingFetches);
     }
     comingFetches.add(isStillComing);
+  }
+
+  /** From any thread. The last subscriber may be moving down to a free place, so it goes first. */
+  void onLapse() {
+    RelaySubscriber[] all = subscribers;
+    var suspended = new Event.Suspended<>(id, Reason.TIMEOUT);
+    var delivery = new RelayDelivery(kind.engine);
+    for (int index = all.length - 1; index >= 0; index--) {
+      if (all[index] instanceof CheckedSubscriber plain) {
+        plain.takeLiveBack(suspended, delivery);
+      }
+    }
+    delivery.finish();
+  }
+
+  void onCaughtUp() {
+    inSlices(subscriberList(), (subscriber, _) -> subscriber.onCaughtUp());
   }
 
   void onLagging(RelaySubscriber subscriber) {
@@ -330,7 +377,8 @@ final class Relay extends Upstream {
 
   private Update.Head<Object> head(long silentFor) {
     long millis = TimeUnit.NANOSECONDS.toMillis(silentFor);
-    return new Update.Head<>(id, new Position(epoch, offset), succession, millis);
+    return new Update.Head<>(
+        id, new Position(epoch, offset), succession, millis, kind.engine.id(), confirmedAt());
   }
 
   private void onHead(TopicMessage.Head message) {
@@ -433,7 +481,7 @@ final class Relay extends Upstream {
       retireIfUnused();
     } else if (fetches != null
         && isAttached()
-        && fetches.openNext() instanceof Fetches.Group next) {
+        && fetches.openNext(kind.engine.nanoTime()) instanceof Fetches.Group next) {
       int bytes = next.enoughBytes();
       Objects.requireNonNull(link())
           .send(new TopicMessage.Fetch(name(), attachment(), next.after, next.isUrgent, bytes));

@@ -69,7 +69,10 @@ public final class RelayKind {
 
   public Subscription subscribe(
       String id, Pid<?> process, From from, Function<Event<Object>, ?> toMessage) {
-    return add(id, new CheckedSubscriber(local(process), new Cursor(id, from), toMessage));
+    table.hasPlainSubscribers = true;
+    return add(
+        id,
+        new CheckedSubscriber(local(process), new Cursor(id, from), engine.nanoTime(), toMessage));
   }
 
   public Feed feed(String id, Pid<?> process, Function<Update<Object>, ?> toMessage) {
@@ -111,8 +114,13 @@ public final class RelayKind {
   }
 
   /** See {@link Relay#catchUp}. */
-  void catchUp(String id, Position after, PageWaiter reader) {
-    withRelay(id, relay -> relay.catchUp(after, reader));
+  void catchUp(String id, Position after, PageWaiter reader, boolean awaitsOwner) {
+    withRelay(id, relay -> relay.catchUp(after, reader, awaitsOwner));
+  }
+
+  /** Whether the head has all that was accepted by that time on this node's clock. */
+  boolean isFresh(Update.Head<Object> head, long askedAt) {
+    return engine.id().equals(head.feedNode()) && head.asOf() - askedAt >= 0;
   }
 
   /** See {@link Relay#expectFetch}. */

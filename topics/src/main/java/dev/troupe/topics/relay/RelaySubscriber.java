@@ -59,7 +59,7 @@ abstract sealed class RelaySubscriber extends Watch implements Subscription
     onHead(head, delivery);
   }
 
-  /** Whether such a head is still in its mailbox. Any thread may ask. */
+  /** Whether such a head is still to come, or in its mailbox. Any thread may ask. */
   boolean hasUnreadHead() {
     return false;
   }
@@ -193,12 +193,25 @@ abstract sealed class RelaySubscriber extends Watch implements Subscription
       joined.execute(
           () -> {
             if (!hasLeft()) {
-              onRepeat();
-              joined.tellWhereItStands(this, 0);
+              joined.tellOnceConfirmed(this);
             }
           });
     }
   }
+
+  /** Tells it where the topic stands, unless it has left. */
+  final void tellAgain() {
+    if (!hasLeft()) {
+      onRepeat();
+      relay().tellWhereItStands(this, 0);
+    }
+  }
+
+  /** The node's lapse is over. */
+  void onCaughtUp() {}
+
+  /** {@link #tellAgain} will follow. */
+  void onHeadComing() {}
 
   /** A new reader has to be told what the others know. */
   void onRepeat() {}

@@ -1,6 +1,7 @@
 package dev.troupe.topics.relay;
 
 import dev.troupe.process.WorkClass;
+import dev.troupe.process.schedule.Backlog;
 import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.process.schedule.Dated;
 import dev.troupe.process.schedule.WorkDate;
@@ -13,6 +14,7 @@ import dev.troupe.topics.wire.TopicMessage;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -36,6 +38,10 @@ public final class RelayTable {
   private int used;
 
   public final NodeLateness lateness = new NodeLateness();
+
+  /** Whether it has ever had any. */
+  volatile boolean hasPlainSubscribers;
+
   final LongAdder subscribers = new LongAdder();
   final Mailboxes mailboxes = new Mailboxes();
   final AtomicLong bytesOfTails = new AtomicLong();
@@ -123,6 +129,24 @@ public final class RelayTable {
         relay -> relay.isCutOffFrom(link.node()),
         relay -> relay.onOpened(link),
         0);
+  }
+
+  /**
+   * For the thread that looks at the workers' queues; see {@link NodeLateness#onLook}. It suspends
+   * the plain subscribers itself, since their relays' steps may be what is late.
+   */
+  public void onLook(Backlog.Oldest oldest, long unread) {
+    boolean hadLapsed = lateness.hasLapsed();
+    lateness.onLook(oldest, unread, engine.nanoTime());
+    if (!hasPlainSubscribers || hadLapsed == lateness.hasLapsed()) {
+      return;
+    }
+    if (hadLapsed) {
+      tell(WorkClass.RECOVERY, WorkDate.NONE, _ -> true, Relay::onCaughtUp, 0);
+    } else {
+      WorkClass.SIGNAL.run(
+          () -> Arrays.stream(slots).filter(Objects::nonNull).forEach(Relay::onLapse));
+    }
   }
 
   public int relayCount() {

@@ -40,12 +40,17 @@ final class RelayTail {
     return entries.isEmpty() ? after : entries.getLast().position();
   }
 
-  /** All that follows this position, or nothing if that is not here. */
-  List<TopicEntry> after(Position asked) {
+  /** That may be nothing. */
+  boolean hasAllAfter(Position asked) {
     wasAsked = true;
     long skipped = asked.offset() - after.offset();
-    return asked.epoch() == after.epoch() && skipped >= 0 && skipped < entries.size()
-        ? List.copyOf(entries.subList((int) skipped, entries.size()))
+    return asked.epoch() == after.epoch() && skipped >= 0 && skipped <= entries.size();
+  }
+
+  /** All that follows this position, or nothing if that is not here. */
+  List<TopicEntry> after(Position asked) {
+    return hasAllAfter(asked)
+        ? List.copyOf(entries.subList((int) (asked.offset() - after.offset()), entries.size()))
         : List.of();
   }
 

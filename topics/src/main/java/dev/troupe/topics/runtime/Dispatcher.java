@@ -1,5 +1,6 @@
 package dev.troupe.topics.runtime;
 
+import dev.troupe.names.resource.Resources;
 import dev.troupe.topics.admission.NodeAdmission;
 import dev.troupe.topics.relay.RelayTable;
 import dev.troupe.topics.submit.Submissions;
@@ -19,7 +20,8 @@ record Dispatcher(
     Submissions submissions,
     NodeAdmission door,
     TopicLinks links,
-    OwedLists lists)
+    OwedLists lists,
+    Resources names)
     implements Link.Listener {
   @Override
   public void onFrame(long attachment, TopicEntry entry, int date) {
@@ -52,7 +54,12 @@ record Dispatcher(
 
   @Override
   public void onPing(Link from, long round) {
-    from.send(door.pong(round));
+    from.send(door.pong(round, holdsAllNames()));
+  }
+
+  @Override
+  public boolean holdsAllNames() {
+    return names.holdsAllNames();
   }
 
   @Override

@@ -149,7 +149,8 @@ public final class TopicsService implements PubSub, AutoCloseable {
     relays = new RelayTable(engine);
     surveys = new SharedSurveys(engine);
     links.serve(
-        streams, new Dispatcher(kinds, relays, submissions, door, links, new OwedLists(engine)));
+        streams,
+        new Dispatcher(kinds, relays, submissions, door, links, new OwedLists(engine), names));
     names.onReviving(links.searches()::onReviving);
     names.onDrain(links::announceDrain);
   }
@@ -176,7 +177,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
 
   /** Takes a look at the workers' queues, from one thread that is no worker. */
   public void onLook(Backlog.Oldest oldest) {
-    relays.lateness.onLook(oldest, parts.links().unreadFromAll(), parts.engine().nanoTime());
+    relays.onLook(oldest, parts.links().unreadFromAll());
   }
 
   /** See {@link NodeAdmission#probeThrough}. */

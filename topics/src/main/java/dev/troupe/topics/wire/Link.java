@@ -4,6 +4,7 @@ import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.schedule.WorkDate;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -73,6 +74,9 @@ public interface Link {
 
     void onPing(Link from, long round);
 
+    /** See {@link dev.troupe.names.resource.Resources#holdsAllNames}. */
+    boolean holdsAllNames();
+
     void onPong(Link from, TopicMessage.Pong pong);
 
     void onCopied(TopicMessage.Copied copied);
@@ -107,6 +111,14 @@ public interface Link {
    * TopicQuestion.OfAnHeir} waits for as long as the answers to those before it keep coming.
    */
   void ask(TopicQuestion question, Consumer<TopicAnswer> then);
+
+  /**
+   * Gives {@code then} a time from this call on, once the listener has had all that the other node
+   * had sent by then, if that node still held all its topics. So a relay that is attached, and has
+   * handled all that, lacks nothing that was accepted by that time. Otherwise it gives nothing,
+   * within 5 s. It runs on any thread, and must be brief.
+   */
+  void confirm(Consumer<OptionalLong> then);
 
   boolean isOpen();
 

@@ -5,6 +5,7 @@ import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.schedule.WorkDate;
 import dev.troupe.process.spi.TaskEngine;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -66,6 +67,12 @@ final class LocalLink implements Link {
   @Override
   public void ask(TopicQuestion question, Consumer<TopicAnswer> then) {
     later.add(() -> listener.onQuestion(question, new LocalReply(this, then)));
+  }
+
+  @Override
+  public void confirm(Consumer<OptionalLong> then) {
+    long now = engine.nanoTime();
+    then.accept(listener.holdsAllNames() ? OptionalLong.of(now) : OptionalLong.empty());
   }
 
   @Override

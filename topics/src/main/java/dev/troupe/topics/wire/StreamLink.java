@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -63,6 +64,7 @@ final class StreamLink implements Link, Receiver {
   private final LatestTime time;
   private final PeerClocks clocks;
   private final Consumer<StreamLink> onEnd;
+  private final FrameConfirmations confirmations;
   private final Input in = new Input();
   private final AtomicLong questions = new AtomicLong();
   private final Map<Long, Open> open = new ConcurrentHashMap<>();
@@ -105,6 +107,7 @@ final class StreamLink implements Link, Receiver {
     this.clocks = clocks;
     this.onEnd = onEnd;
     toOwners = new Intake(engine);
+    confirmations = new FrameConfirmations(engine, this);
     nextOwnerAnsweredAt = engine.nanoTime();
     for (Line line : Line.values()) {
       int share = line.lane == Lane.LIVE ? LIVE_SHARE_BYTES : BULK_SHARE_BYTES;
@@ -163,6 +166,11 @@ final class StreamLink implements Link, Receiver {
     if (isOneTooMany || !send(new TopicMessage.Asked(number, question))) {
       engine.execute(() -> onAnswer(number, new TopicAnswer.Unknown()));
     }
+  }
+
+  @Override
+  public void confirm(Consumer<OptionalLong> then) {
+    confirmations.add(then);
   }
 
   @Override
@@ -279,6 +287,7 @@ final class StreamLink implements Link, Receiver {
   @Override
   public void onLongSilence() {
     listener.onLongSilence(this);
+    confirmations.giveUp();
   }
 
   @Override
@@ -286,6 +295,7 @@ final class StreamLink implements Link, Receiver {
     endedAt = engine.nanoTime();
     onEnd.accept(this);
     listener.onEnded(this);
+    confirmations.giveUp();
     open.keySet()
         .forEach(number -> engine.execute(() -> onAnswer(number, new TopicAnswer.Unknown())));
   }
@@ -321,6 +331,8 @@ final class StreamLink implements Link, Receiver {
       case TopicMessage.DrainHeard(boolean isDraining) -> peerHasHeardOfDrain = isDraining;
       case TopicMessage.Searching(boolean isSearching) -> peerIsSearching = isSearching;
       case TopicMessage.Ping(long round) -> listener.onPing(this, round);
+      case TopicMessage.Pong pong when FrameConfirmations.isAnswer(pong) ->
+          confirmations.onPong(pong);
       case TopicMessage.Pong pong -> listener.onPong(this, pong);
       case TopicMessage.Time(long micros) -> time.onHeard(micros);
       case TopicMessage.SteadyTime(long nanos) ->

@@ -110,11 +110,20 @@ public sealed interface TopicMessage {
   /** Whether the sender has relays that are not attached. See {@link OwnerSearches}. */
   record Searching(boolean isSearching) implements TopicMessage {}
 
-  /** Asks for a {@link Pong} at once, to time the live lane's queues. */
+  /**
+   * Asks for a {@link Pong} at once, to time the live lane's queues or to {@linkplain Link#confirm
+   * confirm} its frames.
+   */
   record Ping(long round) implements TopicMessage {}
 
-  /** It also tells how many requests a second its sender was asked to admit in its last calm. */
-  record Pong(long round, long calmPerSecond) implements TopicMessage {}
+  /**
+   * It follows all that its sender had sent on the live lane.
+   *
+   * @param calmPerSecond how many requests a second its sender was asked to admit in its last calm
+   * @param holdsAllNames whether no other node could own any topic that it had yet to end. Release
+   *     0.1.0 never says so.
+   */
+  record Pong(long round, long calmPerSecond, boolean holdsAllNames) implements TopicMessage {}
 
   /** See {@link LatestTime}. */
   record Time(long micros) implements TopicMessage {}

@@ -18,7 +18,7 @@ class FetchesTest {
   void whoDoubtsItsEpochIsServedOnlyByAFetchThatHasLeftAfterItAsked() {
     fetches.add(at(0), null, true, false);
     fetches.add(at(1), null, true, true);
-    fetches.openNext();
+    fetches.openNext(0);
     fetches.add(at(2), null, true, true);
     fetches.add(at(3), null, true, false);
     List<Bytes> messages = Collections.nCopies(5, Bytes.copyOf(new byte[1]));
@@ -39,7 +39,7 @@ class FetchesTest {
     var page = new TopicMessage.Page(1, at(0), 9, List.of(), List.of());
     for (int turn = 0; turn < 12; turn++) {
       fetches.add(TopicMessage.Fetch.HEAD_ONLY, null, true, true);
-      order.append(fetches.openNext().after.equals(TopicMessage.Fetch.HEAD_ONLY) ? 'h' : 'p');
+      order.append(fetches.openNext(0).after.equals(TopicMessage.Fetch.HEAD_ONLY) ? 'h' : 'p');
       fetches.takeServedBy(asked -> new FetchedPage(null, "news", null, asked, page));
     }
 

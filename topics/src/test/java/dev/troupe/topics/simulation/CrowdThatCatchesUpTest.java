@@ -17,7 +17,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Of a crowd that catches up at one relay, only the first reader asks the owner. */
+/**
+ * Of a crowd that catches up at one relay, only the first reader fetches from the owner. The others
+ * wait for one round trip to its node, of 150 ms.
+ */
 class CrowdThatCatchesUpTest {
   private final BareTopics cluster = new BareTopics(3, TopicCluster.AMPLE);
   private final List<Position> posts = new ArrayList<>();
@@ -35,10 +38,12 @@ class CrowdThatCatchesUpTest {
   }
 
   @Test
-  void aLaterReaderGetsThePageAndTheFramesSinceWithNoRoundTrip() {
+  void aLaterReaderGetsThePageAndTheFramesSinceWithNoFetch() {
     List<String> second = readAfter(posts.get(2));
 
     cluster.runFor(ofMillis(50));
+    assertThat(second).isEmpty();
+    cluster.runFor(ofMillis(150));
     assertThat(second).containsExactly("d", "e", "Live");
     post("f");
     cluster.runFor(ofSeconds(1));
@@ -49,7 +54,7 @@ class CrowdThatCatchesUpTest {
   void oneThatIsFurtherBehindAsksTheOwner() {
     List<String> second = readAfter(posts.getFirst());
 
-    cluster.runFor(ofMillis(50));
+    cluster.runFor(ofMillis(200));
     assertThat(second).isEmpty();
     cluster.runFor(ofSeconds(1));
     assertThat(second).containsExactly("b", "c", "d", "e", "Live");
@@ -69,7 +74,7 @@ class CrowdThatCatchesUpTest {
     cluster.runFor(ofSeconds(7));
     List<String> second = readAfter(posts.get(2));
 
-    cluster.runFor(ofMillis(50));
+    cluster.runFor(ofMillis(200));
     assertThat(second).isEmpty();
     cluster.runFor(ofSeconds(1));
     assertThat(second).containsExactly("d", "e", "Live");

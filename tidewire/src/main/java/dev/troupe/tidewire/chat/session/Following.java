@@ -50,7 +50,11 @@ final class Following implements Arrears.Recipient {
     /** The rooms whose feeds may have told their heads before the reader gets them. */
     Map<String, Stay> fed;
 
-    Backlog(Arrears arrears, Remainders remainders, Map<String, Stay> fed) {
+    /** When the client asked for the rooms that the reader has yet to get, or later. */
+    long askedAt;
+
+    Backlog(Arrears arrears, Remainders remainders, Map<String, Stay> fed, long askedAt) {
+      this.askedAt = askedAt;
       this.arrears = arrears;
       this.remainders = remainders;
       this.fed = fed;
@@ -91,8 +95,12 @@ final class Following implements Arrears.Recipient {
     return copy == null ? Stays.NONE : copy;
   }
 
-  /** Call {@link #proceed} next, once the client is signed in. */
-  void adopt(Stays latest) {
+  /**
+   * Call {@link #proceed} next, once the client is signed in.
+   *
+   * @param askedAt when the client asked for the rooms that are new in this copy, or later
+   */
+  void adopt(Stays latest, long askedAt) {
     if (copy == null) {
       signedInAt = latest.version();
       backlog =
@@ -102,6 +110,9 @@ final class Following implements Arrears.Recipient {
     } else if (latest != copy) {
       backlog().arrears.adopt(latest, this::takeFromReader);
       backlog().doubted.forEach(backlog().remainders::hurry);
+    }
+    if (latest != copy) {
+      backlog().askedAt = askedAt;
     }
     copy = latest;
   }
@@ -141,7 +152,7 @@ final class Following implements Arrears.Recipient {
     }
     boolean mayLackHeads = false;
     for (var free : open.arrears.release(open).entrySet()) {
-      reader.add(free.getKey(), free.getValue());
+      reader.add(free.getKey(), free.getValue(), open.askedAt);
       mayLackHeads |= open.fed.containsKey(free.getKey());
     }
     if (mayLackHeads) {
@@ -243,7 +254,10 @@ final class Following implements Arrears.Recipient {
 
   private Backlog backlogOf(Arrears arrears) {
     return new Backlog(
-        arrears, new Remainders(self, chat, client, session, arrears), copy().open());
+        arrears,
+        new Remainders(self, chat, client, session, arrears),
+        copy().open(),
+        chat.nanoTime());
   }
 
   private LateRooms late() {

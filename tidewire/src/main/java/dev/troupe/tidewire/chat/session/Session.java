@@ -362,7 +362,7 @@ public final class Session extends Trust
     if (!(chat.forwarders().copyOf(user()) instanceof Forwarders.Copy(var latest, long readAt))) {
       return; // Its forwarder has ended since, and the next will send another.
     }
-    following.adopt(latest);
+    following.adopt(latest, signIn != null ? signIn.began() : chat.nanoTime());
     setReadAt(readAt);
     if (signIn != null) {
       signIn.end();
