@@ -6,8 +6,8 @@
 
 **Cause.** Such a kind's end writes nothing, so the old start stayed in the ledger, and an audit honoured it.
 
-**Fix.** A kind that stores no starts runs on none. The audit that finds one has it removed. Having the running entity remove it lost, since the entity can end before the audit. A read of the ledger at each end lost too, since every quiet room would pay for it.
+**Fix.** Every end looks for starts and removes them, whatever its kind stores. Having the running entity remove it at an audit lost, since it can end before that. The first fix had the audit remove such starts without a run. A model's test of it showed that one canary with the option then erased starts which the other nodes relied on.
 
-**Test.** `TrueEndsTest#aStartFromBeforeAKindBeganToStartOnDemandRevivesNoEntityThatHasEnded`. A test in `ResourcesTest` demanded that one run, and now demands the removal without it.
+**Test.** `TrueEndsTest#aStartFromBeforeAKindBeganToStartOnDemandRevivesNoEntityThatHasEnded`.
 
-**Cost.** After such a deploy the entities wait for their first use, as the option says.
+**Cost.** Each end of such an entity, a quiet room's passivation too, waits for one read of shared state. That was not timed.

@@ -33,7 +33,8 @@ public interface Behavior<M> {
   /**
    * A message that this process sent by name has been dropped. It may be sent again, but later ones
    * may have gone ahead. What is lost after it has left is told only by a monitor. Unless this is
-   * overridden, a drop turns the process's normal end into {@link Reason#SENDS_DROPPED}.
+   * overridden or the name is monitored, a drop turns the process's normal end into {@link
+   * Reason#SENDS_DROPPED}.
    *
    * <p>These notices count against the mailbox like messages. So a process that overrides this, and
    * sends in vain faster than it takes them, dies with {@link Reason#MAILBOX_OVERFLOW}.

@@ -33,8 +33,8 @@ public sealed interface Reason {
 
   /**
    * Stands for {@link #NORMAL} if the process has finished its work, but a message that it sent by
-   * name was dropped, and no {@link Behavior#onUndelivered} of its own has taken that back. A
-   * transient child that ends so is not restarted.
+   * name was dropped, and it has not learned of that, by {@link Behavior#onUndelivered} or by the
+   * {@link Down} of a name. A transient child that ends so is not restarted.
    */
   Reason SENDS_DROPPED = new Failed("it has ended, but its last messages by name were dropped");
 

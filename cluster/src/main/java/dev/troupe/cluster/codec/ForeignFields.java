@@ -20,8 +20,14 @@ import org.jspecify.annotations.Nullable;
  * shows.
  */
 final class ForeignFields {
+  private record Slot(int type, int tag) {}
+
   private final Map<Integer, List<ValueTree>> byTag = new HashMap<>();
-  private final Set<Integer> awaited = new TreeSet<>();
+
+  /** How many records of each type there are, and how many of them hold something in a tag. */
+  private final Map<Integer, Integer> records = new HashMap<>();
+
+  private final Map<Slot, Integer> filled = new HashMap<>();
 
   /** Those of no value. */
   ForeignFields() {}
@@ -33,21 +39,30 @@ final class ForeignFields {
   /** The stored field that {@code show} gives as {@code plain}, if there is one. */
   Optional<ValueTree> take(
       int tag, @Nullable Object plain, Function<ValueTree, @Nullable Object> show) {
-    awaited.remove(tag);
     List<?> wanted = comparable(plain);
     return byTag.getOrDefault(tag, List.of()).stream()
         .filter(field -> comparable(show.apply(field)).equals(wanted))
         .findAny();
   }
 
-  /** The tags that hold something, and have not been asked for. */
-  Set<Integer> leftOut() {
-    return awaited;
+  /** The tags that another value has less often, unless as many whole records have gone. */
+  Set<Integer> missingFrom(ForeignFields other) {
+    var missing = new TreeSet<Integer>();
+    filled.forEach(
+        (slot, count) -> {
+          int gone =
+              records.getOrDefault(slot.type(), 0) - other.records.getOrDefault(slot.type(), 0);
+          if (count - other.filled.getOrDefault(slot, 0) > Math.max(0, gone)) {
+            missing.add(slot.tag());
+          }
+        });
+    return missing;
   }
 
   private void gather(ValueTree value, Registry registry) {
     switch (value) {
       case Fields(int type, var fields) -> {
+        records.merge(type, 1, Integer::sum);
         RecordFormat format = registry.find(type) instanceof RecordFormat known ? known : null;
         fields
             .headMap(ValueClassMarks.FIRST_TAG)
@@ -57,7 +72,7 @@ final class ForeignFields {
                   if (format == null || format.has(tag)) {
                     gather(field, registry);
                   } else if (!format.hasRemoved(tag) && !(field instanceof ValueTree.Default)) {
-                    awaited.add(tag);
+                    filled.merge(new Slot(type, tag), 1, Integer::sum);
                   }
                 });
       }

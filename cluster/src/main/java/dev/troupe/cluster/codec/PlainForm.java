@@ -87,11 +87,12 @@ public final class PlainForm {
     try {
       Bytes given = parse(plain, Declared.OPEN.resolve(type), path).encode();
       Bytes own = codec.encodeStored(codec.decodeStored(given.toArray(), type));
-      if (!foreign.leftOut().isEmpty()) {
+      Set<Integer> missing = foreign.missingFrom(foreignFieldsOf(given));
+      if (!missing.isEmpty()) {
         throw wrong(
             path,
             "would erase the fields %s of another version. Keep them as they were shown, or clear the state first"
-                .formatted(foreign.leftOut().stream().map(PlainForm::unknown).toList()));
+                .formatted(missing.stream().map(PlainForm::unknown).toList()));
       }
       return codec.withUnknownPartsOf(List.of(given), own);
     } catch (DecodeException | InvalidMessageException refusal) {

@@ -62,6 +62,12 @@ class PlainFormTest {
     }
   }
 
+  @TypeName("cart")
+  record NewCart(List<NewOrder> orders) {}
+
+  @TypeName("cart")
+  record Cart(List<Order> orders) {}
+
   private final Codec codec = new Codec().register(Account.class, Order.class);
   private final PlainForm form = new PlainForm(codec);
 
@@ -141,6 +147,25 @@ class PlainFormTest {
     shown.replaceAll((_, value) -> value.equals(77L) ? 78 : value);
     assertThatThrownBy(() -> form.parse(shown, Order.class, stored))
         .hasMessageContaining("must stay as it is stored");
+  }
+
+  /** D2566. */
+  @Test
+  void anItemMayBeTakenOutButNotWrittenAnewWithoutSuchAField() {
+    var newer = new Codec().register(NewCart.class);
+    var order = new NewOrder(1, Tier.PAID, 77, new Box<>(List.of()), "");
+    Bytes stored = newer.encodeStored(new NewCart(List.of(order, order)));
+    var carts = new PlainForm(new Codec().register(Cart.class));
+    var shown = (Map<?, ?>) Objects.requireNonNull(carts.show(stored, Cart.class));
+    Object kept = ((List<?>) Objects.requireNonNull(shown.get("orders"))).getFirst();
+
+    Bytes shorter = carts.parse(Map.of("orders", List.of(kept)), Cart.class, stored);
+
+    assertThat(newer.decodeStored(shorter.toArray(), NewCart.class).orders())
+        .containsExactly(order);
+    var rewritten = Map.of("orders", List.of(kept, Map.of("count", 2, "tier", "PAID")));
+    assertThatThrownBy(() -> carts.parse(rewritten, Cart.class, stored))
+        .hasMessageContaining("would erase");
   }
 
   @Test

@@ -10,13 +10,13 @@ import dev.troupe.process.spi.Pause;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +37,10 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   /** What one handler has saved. */
   private static final class Staged<S> {
     final Value<S> before;
-    final Queue<Save<S>> saves = new ConcurrentLinkedQueue<>();
+    final Deque<Save<S>> saves = new ConcurrentLinkedDeque<>();
 
-    /** How many of the saves let the process go on. */
-    int aside;
+    /** Those that let the process go on. */
+    final Deque<Save<S>> aside = new ConcurrentLinkedDeque<>();
 
     /** Null if only reminders have changed. */
     @Nullable Bytes bytes;
@@ -96,7 +96,8 @@ final class SavedRun<S> extends Pause implements Saved<S> {
   @Override
   public void saveAside(Context<?> self, S state, Context.Callback<S> then) {
     self.onComplete(save(state), then);
-    Objects.requireNonNull(staged).aside++;
+    Staged<S> batch = Objects.requireNonNull(staged);
+    batch.aside.add(batch.saves.removeLast());
   }
 
   @Override
@@ -146,16 +147,16 @@ final class SavedRun<S> extends Pause implements Saved<S> {
     List<Reminder> next = reminders instanceof Reminders some ? some.toCommit() : List.of();
     Staged<S> batch = Objects.requireNonNull(staged);
     CompletableFuture<Boolean> commit = log.commit(batch.bytes, next);
-    if (batch.aside == 0 || batch.aside < batch.saves.size()) {
+    if (batch.aside.isEmpty()) {
       return commit;
     }
-    List<Save<S>> saves = List.copyOf(batch.saves);
-    batch.saves.clear();
+    List<Save<S>> saves = List.copyOf(batch.aside);
+    batch.aside.clear();
     log.keepNameUntilSaved();
     Runnable confirm = () -> saves.forEach(save -> save.future().complete(save.state()));
     lastAside =
         lastAside == null ? commit.thenRun(confirm) : commit.runAfterBoth(lastAside, confirm);
-    return CompletableFuture.completedFuture(true);
+    return batch.saves.isEmpty() ? CompletableFuture.completedFuture(true) : commit;
   }
 
   @Override
@@ -253,5 +254,6 @@ final class SavedRun<S> extends Pause implements Saved<S> {
         kind.problem(
             id(), "may or may not have been replaced: its process has crashed or died", null);
     batch.saves.forEach(save -> save.future().completeExceptionally(failure));
+    batch.aside.forEach(save -> save.future().completeExceptionally(failure));
   }
 }

@@ -35,10 +35,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Saved state on simulated nodes, under chosen faults. */
 class SavedStoriesTest {
   private static final Duration TIMEOUT = ofSeconds(30);
+
+  /** A save aside of this sum changes the reminders too, and so pauses its process. */
+  private static final int REMINDS_AT = 1000;
 
   /** A sum of 0 only reads. One below 0 is saved aside. */
   record Add(long sum, Pid<Long> reply) {}
@@ -99,10 +104,11 @@ class SavedStoriesTest {
   }
 
   /** D2563. */
-  @Test
-  void theCallbacksOfSavesAsideKeepTheirOrder() {
+  @ParameterizedTest
+  @ValueSource(ints = {100, REMINDS_AT + 10})
+  void theCallbacksOfSavesAsideKeepTheirOrder(int first) {
     start(5);
-    add(0, "ada", 100);
+    add(0, "ada", first);
     List<Long> told = new ArrayList<>();
     Pid<Long> watcher = cluster.node(0).processes().spawn((_, sum) -> told.add(sum));
 
@@ -440,6 +446,9 @@ class SavedStoriesTest {
       } else if (add.sum() < 0) {
         var next = new Total(total.get().sum() + add.sum(), Bytes.EMPTY);
         total.saveAside(self, next, saved -> add.reply().send(saved.sum()));
+        if (next.sum() == REMINDS_AT) {
+          var _ = total.cancelReminder("none");
+        }
       } else {
         var next = new Total(total.get().sum() + add.sum(), Bytes.copyOf(new byte[ballastBytes]));
         self.onComplete(total.save(next), saved -> add.reply().send(saved.sum()));

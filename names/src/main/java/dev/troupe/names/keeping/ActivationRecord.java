@@ -110,14 +110,10 @@ abstract class ActivationRecord extends Resident {
     return saving == Saving.ACKNOWLEDGED;
   }
 
-  /** See {@link LedgerClient#remove}. */
+  /** See {@link LedgerClient#remove}. A kind that stores no starts may have some from before. */
   final void removeStarts(BooleanSupplier isEnded, Runnable then) {
-    if (storesStarts() || hasPast) {
-      entityHost.ledgerClient.remove(
-          this, stamp, () -> isEnded.getAsBoolean() && entityHost.directory.holds(this), then);
-    } else {
-      entityHost.rpc.soon(then);
-    }
+    entityHost.ledgerClient.remove(
+        this, stamp, () -> isEnded.getAsBoolean() && entityHost.directory.holds(this), then);
     saving = Saving.UNKNOWN;
     stamp = 0;
   }

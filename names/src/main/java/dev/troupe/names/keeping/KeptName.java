@@ -328,13 +328,12 @@ abstract class KeptName extends ActivationRecord {
       return;
     }
     History history = read.orElse(new History(0, 0));
-    // The ends of a kind that stores no starts remove none, so one from before may be outdated.
-    if (history.isKept() && (storesStarts() || waiting != null)) {
+    if (history.isKept()) {
       onRevived(history.started());
       run();
     } else if (waiting == null) {
       if (history.started() > 0) {
-        entityHost.ledgerClient.removeStartsBefore(name(), history.started() + 1);
+        entityHost.ledgerClient.removeStartsBefore(name(), history.stopped());
       }
       stayDown(read.isPresent() && calm ? Dormant.CERTAIN : Dormant.IN_DOUBT, Plain.NO);
     }

@@ -120,7 +120,7 @@ sealed class SendByName extends BufferedSend permits EntrustedSend {
     if (mail.fail(reason)) {
       return false;
     }
-    outbox().tell(new Undelivered(route, message, reason));
+    outbox().tell(new Undelivered(route, message, reason), sentAt);
     // Any other reason would tell a monitor that the holder has died of it.
     fireMonitors(reason == Reason.NO_PROCESS ? reason : Reason.NO_CONNECTION);
     return true;

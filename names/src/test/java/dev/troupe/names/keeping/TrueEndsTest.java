@@ -17,6 +17,7 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Down;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.Script;
 import dev.troupe.process.Undelivered;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -117,6 +118,21 @@ class TrueEndsTest {
           @Override
           public void onUndelivered(Context<String> self, Undelivered undelivered) {}
         });
+
+    assertThat(told).containsExactly(Reason.NORMAL);
+  }
+
+  @Test
+  void soDoesAScriptThatHasLearnedOfTheDropFromAMonitor() {
+    Script<String> script =
+        self -> {
+          self.monitor(desk());
+          desk().send("report");
+          assertThat(self.receiveSignal(_ -> true, ofSeconds(5))).isPresent();
+          self.processes().sleep(ofSeconds(1));
+        };
+
+    runToItsEnd(script);
 
     assertThat(told).containsExactly(Reason.NORMAL);
   }

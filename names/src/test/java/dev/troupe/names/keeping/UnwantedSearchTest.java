@@ -53,6 +53,18 @@ class UnwantedSearchTest {
   }
 
   @Test
+  void norOnceThatOfAnUnwatchedSenderHasHadItsFullTime() {
+    Runnable uses =
+        () -> {
+          kill(_ -> results.add(room(CUT_OFF).sendTracked("lost")));
+          cluster.simulation().runFor(ofSeconds(11));
+        };
+
+    assertThat(runsAfter(uses)).isFalse();
+    assertThat(results.getFirst()).isCompletedExceptionally();
+  }
+
+  @Test
   void theReachOfAKilledCallerStartsNothing() {
     assertThat(runsAfter(() -> kill(this::reach))).isFalse();
     assertThat(results.getFirst()).isCompletedExceptionally();

@@ -176,7 +176,7 @@ final class HttpRoutes implements AutoCloseable {
 
   private static void require(boolean authorized) {
     if (!authorized) {
-      throw new Refusal(401, "The token is missing or wrong. It is in the node's 'admin.token'");
+      throw new Refusal(401, Token.REFUSAL);
     }
   }
 

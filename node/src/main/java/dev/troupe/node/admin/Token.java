@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A secret that is kept in a file, and shown as {@code Authorization: Bearer}. */
 public final class Token {
+  /** What a request without the right one is told. */
+  public static final String REFUSAL =
+      "The token is missing or wrong. It is in the node's 'admin.token'";
+
   private static final int RANDOM_BYTES = 32;
   private static final String SCHEME = "Bearer ";
 

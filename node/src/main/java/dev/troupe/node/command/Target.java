@@ -125,6 +125,9 @@ final class Target {
 
   private static JsonNode read(HttpURLConnection connection) throws IOException {
     int status = connection.getResponseCode();
+    if (status == HttpURLConnection.HTTP_UNAUTHORIZED) { // For an order, the JDK drops the body.
+      throw new IllegalArgumentException(Token.REFUSAL);
+    }
     boolean done = status == HttpURLConnection.HTTP_OK;
     try (var body = done ? connection.getInputStream() : connection.getErrorStream()) {
       JsonNode answer = Json.MAPPER.readTree(body == null ? new byte[0] : body.readAllBytes());

@@ -181,6 +181,15 @@ class StoredDataTest {
         .contains("Exported 0 ");
   }
 
+  /** D2567. */
+  @Test
+  void anOrderWithAWrongTokenSaysSo() throws IOException {
+    Path token = Files.writeString(folder.resolve("wrong.token"), "t".repeat(43));
+
+    assertThat(operator.run("saved", "clear", "note/first", "--token", token.toString()).err())
+        .contains("token is missing or wrong");
+  }
+
   private static Operator.Result set(String name, String json, String... more) throws IOException {
     var words =
         new ArrayList<>(

@@ -62,8 +62,8 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
   private @Nullable Tie ties;
   private boolean trapping;
 
-  /** Its dropped messages that no {@code onUndelivered} has taken. The lock guards changes. */
-  private volatile short unheardDrops;
+  /** Null until a message of its has been dropped, or a name that it monitors has gone. */
+  private volatile @Nullable UnheardDrops unheardDrops;
 
   /** Whether its death began on another node. It is set before {@code fate}, which publishes it. */
   private boolean victimOfAnotherNode;
@@ -452,23 +452,22 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
     }
   }
 
-  /** A message by name will not leave. Until the behaviour has taken it back, that counts. */
-  final synchronized void onSendDropped() {
-    if (unheardDrops < Short.MAX_VALUE) {
-      unheardDrops++;
+  final synchronized UnheardDrops unheardDrops() {
+    UnheardDrops held = unheardDrops;
+    if (held == null) {
+      held = new UnheardDrops();
+      unheardDrops = held;
     }
+    return held;
   }
 
-  /** A count that has reached its top is no longer exact, and so stays. */
-  final synchronized void onDropHeard() {
-    if (unheardDrops < Short.MAX_VALUE) {
-      unheardDrops--;
-    }
-  }
-
-  /** {@code NORMAL} tells a watcher that each message has left, or was taken back. */
+  /**
+   * {@code NORMAL} tells a watcher that each message has left, or that the process knew otherwise.
+   */
   private Reason toldAfter(@Nullable SenderOutbox emptied, Reason reason) {
-    boolean hasDropped = unheardDrops > 0 || (emptied != null && emptied.hasDroppedLastMessages());
+    boolean hasDropped =
+        (unheardDrops instanceof UnheardDrops drops && drops.hasAny())
+            || (emptied != null && emptied.hasDroppedLastMessages());
     return reason == Reason.NORMAL && hasDropped ? Reason.SENDS_DROPPED : reason;
   }
 

@@ -41,6 +41,10 @@ final class ProcessMonitor extends Tie implements Monitor, Opaque {
     return ((ProcessMonitor) down.monitor()).state != CANCELLED;
   }
 
+  static boolean isOfAName(Down down) {
+    return !(((ProcessMonitor) down.monitor()).target instanceof AnyPid);
+  }
+
   @Override
   public void fire(Pid<?> pid, Reason reason) {
     if (STATE.compareAndSet(this, ACTIVE, FIRED)) {

@@ -31,8 +31,8 @@ public interface OutboxOwner {
     return false;
   }
 
-  /** It has sent a message in vain. */
-  default void tell(Undelivered undelivered) {}
+  /** It has sent a message in vain, at this time of its engine. */
+  default void tell(Undelivered undelivered, long sentAt) {}
 
   /** Its messages for these names were dropped: links and monitors to their holders must fire. */
   default void signalDropped(List<String> names) {}

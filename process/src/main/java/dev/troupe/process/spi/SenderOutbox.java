@@ -125,8 +125,8 @@ public final class SenderOutbox implements Attachment {
   }
 
   /** Tells the sender, if that is a process, of a message that it sent in vain. */
-  public void tell(Undelivered undelivered) {
-    owner.tell(undelivered);
+  public void tell(Undelivered undelivered, long sentAt) {
+    owner.tell(undelivered, sentAt);
   }
 
   /**

@@ -26,7 +26,8 @@ final class Absentees {
 
   /** Whether a process that ended so is likely to be started again under its name. */
   static boolean willReturn(Reason reason) {
-    return reason.equals(Kept.MOVED) || !reason.isOrderly();
+    return reason.equals(Kept.MOVED)
+        || !(reason.isOrderly() || reason.equals(Reason.SENDS_DROPPED));
   }
 
   void add(String name, long now) {

@@ -242,14 +242,13 @@ class ResourcesTest {
   }
 
   @Test
-  void aStartThatWasStoredBeforeAKindBeganToStartOnDemandIsRemovedWithoutARun() {
+  void aStartThatWasStoredBeforeAKindBeganToStartOnDemandIsHonouredOnceAndRemoved() {
     begin();
     start(1);
     options = options.withStartOnDemand().withIdleTimeout(ofSeconds(2));
 
     restartAll();
-    assertThat(probes).hasSize(2);
-    assertThat(last().runs).isZero();
+    assertThat(last().runs).isOne();
     restartAll();
 
     assertThat(probes).hasSize(2);
