@@ -675,7 +675,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [D1161](D1161-a-durable-kind-hides-disks-in-doubt.md). With a durable kind, `status` and `down` overlook disks in doubt
 - [W1162](W1162-needless-gaps-after-a-zone-is-lost.md). While three nodes are away, a returning client gets a needless gap
 - [W1220](W1220-a-wrong-clock-hides-a-stay.md). One wrong clock hides a stay from a returning client
-- [W1240](W1240-a-tag-from-the-future-always-matches.md). A tag from the future always matches
+- [W1240](W1240-a-tag-from-the-future-always-matches.md). A tag from the future always matches (*open*)
 - [W1221](W1221-an-upgrade-hides-a-removed-stay.md). After an upgrade, a stay that ended by a removal is skipped in silence (*open*)
 - [W1222](W1222-a-gap-at-a-position-of-no-epoch.md). A gap at a position of no epoch makes a durable room seem to change its epoch
 - [W1223](W1223-the-last-posts-of-a-stay-never-come.md). The last posts of a stay never come while agreed reads are stuck
@@ -769,11 +769,18 @@ Those marked *open* are not, or not wholly, fixed.
 - [T2435](T2435-an-earlier-edit-passes-for-a-deleted-post.md). The place of an earlier edit passes for a deleted post
 - [T2436](T2436-an-older-version-revises-a-newer-message.md). An older version erases a message's new fields, or cannot withdraw it
 - [T2437](T2437-memory-outlasts-a-topics-limits.md). An owner's memory serves posts that no erasure can find
+- [D2438](D2438-a-size-counts-what-is-gone.md). A topic's size counts what was replaced or erased
+- [T2439](T2439-an-edit-outlives-its-post.md). An edit's notice outlives its post
 - [W2490](W2490-a-removed-users-post-appears.md). A removed user's post appears after the removal's answer
 - [W2491](W2491-an-erased-user-keeps-what-was-on-its-way.md). An erased user keeps what was on its way
 - [W2492](W2492-rejoining-members-keep-an-erasure-open.md). Members who join again keep a room's erasure open
 - [W2493](W2493-a-late-step-closes-new-connections.md). A late step of an erasure closes the user's new connections
 - [W2494](W2494-a-paused-node-keeps-its-clients.md). A paused or starved node keeps clients that the others take to be gone
+- [W2495](W2495-the-backend-gets-a-deleted-text.md). The backend gets a text after its deletion's answer
+- [W2496](W2496-a-large-push-stops-its-room.md). The push of a large room stops its export for good
+- [W2497](W2497-one-author-takes-all-checks.md). One author's slow checks have the others' posts refused
+- [W2498](W2498-a-slowly-checked-post-is-dropped.md). A post that passes a check of over 5 s is dropped in silence
+- [W2499](W2499-a-right-outlasts-its-end.md). A right outlasts its end
 - [W2520](W2520-a-backup-misses-marks-on-their-way.md). A backup misses read marks that are on their way to their records
 - [W2521](W2521-a-recovery-passes-over-a-spare.md). A recovery passes over the third copy of a join or a removal
 - [D2522](D2522-a-crowd-of-record-reads-ends-its-node.md). A crowd that reads large records ends its node
@@ -823,11 +830,11 @@ Those marked *open* are not, or not wholly, fixed.
 - [W2591](W2591-the-demo-shows-a-quiet-room-as-lost.md). The demo shows a quiet room as lost (*open*)
 - [W2592](W2592-a-late-archive-misses-kept-posts.md). An archive that is added after push misses the kept posts (*open*)
 - [W2593](W2593-a-retried-edit-is-checked-again.md). A retried edit is checked again, and can be refused although it stands (*open*)
-- [W2594](W2594-one-author-takes-all-checks.md). One author's slow checks have the others refused (*open*)
 - [T2597](T2597-one-room-takes-all-keys.md). One room's keys stop the other rooms of its node (*open*)
 - [W2598](W2598-presence-is-late-in-a-crowd.md). Presence is late in a crowd (*open*)
 - [L2600](L2600-a-node-stays-behind-after-a-surge.md). A node never catches up after a surge (*open*)
 - [N2601](N2601-sends-by-name-are-lost-as-a-node-closes.md). Sends by name are lost as their node closes (*open*)
+- [W2604](W2604-a-slow-check-stalls-a-moving-room.md). One author's slow check stalls a room while it moves (*open*)
 - [T2605](T2605-a-hanging-export-holds-up-its-node.md). An export that hangs holds up all topics of its node (*open*)
 - [D2607](D2607-a-pod-stays-pending-while-a-zone-is-down.md). A pod stays `Pending` while a zone is down (*open*)
 - [L2608](L2608-runs-that-were-never-traced.md). Runs that failed and were never traced (*open*)

@@ -19,3 +19,5 @@ In three later runs 1, 1 and 5 of 300 pairs were such stays, and no other lacked
 **Test.** `MissedStaysTest#aRoomBeginsWithAGapIfAStayInItIsForgotten`, and the tests of the conversion.
 
 **Cost.** Most of those gaps stand for no post. They recur for each new room until the client keeps a cursor.
+
+**Still open.** What is left is a known issue, and `OldChatFoldersTest#theEarlierOneForgetsNoStayEither` is marked for it.

@@ -8,4 +8,4 @@
 
 **Why it is open.** No fix has been tried. A member could count as online only once its client has acknowledged the post.
 
-**Test.** None.
+**Test.** `OpenBugsTest#aMemberWhoseLinkHasJustBrokenGetsAPush` is marked. It runs the case `open/broken-link-gets-no-push` on real nodes.

@@ -1,7 +1,6 @@
 // The chat beside a backend's webhooks.
-import {randomUUID} from "node:crypto";
-import {CONTROL, api, cluster, each, history, post, range, ready, sleep, start, stop, troupe, until, verdict} from "../rig/chat.mjs";
-import {add, backend, member, need, webhook} from "../rig/webhook.mjs";
+import {CONTROL, api, client, cluster, history, hooksJar, link, now, post, range, ready, sleep, start, stop, troupe, until, verdict} from "../rig/chat.mjs";
+import {add, backend, live, need, webhook} from "../rig/webhook.mjs";
 
 await ({
   // The cluster has push, and the export is added in a rolling restart. The control had no push.
@@ -35,16 +34,42 @@ await ({
     verdict(checks > 1 || retry.status !== 200, `It was checked ${checks} times, and its retry on another node got ${retry.status}.`);
   },
 
-  // Each link takes 9 s to check. Six connections of one author each send 190, which is within their burst. The control sends 20.
-  async "one-author-takes-all-checks"() {
-    backend(async ({text}) => void (text.includes("://") && await sleep(9000)));
-    await cluster(3, webhook("post"));
-    for (const user of ["ada", "bot"]) await add("news", user);
-    const ada = await member("ada", 2), bots = await each(6, k => member("bot", 1 + k % 3)), count = CONTROL ? 20 : 190;
-    await post("news", "before");
-    for (const bot of bots) for (const k of range(count)) bot.send({type: "post", id: k, room: "news", text: `https://example.com/${k}`, key: randomUUID()});
+  // Ada posts every 2 s, and the hook takes 25 s for each. The room's node gets SIGTERM. Bob's posts pass at once, as all do in the control.
+  async "slow-check-stalls-a-moving-room"() {
+    await cluster(4, ["--hooks", hooksJar()]);
+    const first = client("first", 1);
+    await first.join("lobby");
+    await first.post("lobby", "A room starts near its first caller");
+    first.close();
+    const bob = client("bob", 3), took = [];
+    await bob.join("lobby");
+    await bob.post("lobby", "warm");
+    await sleep(8000);
+    (async () => { for (let k = 0; ; k++, await sleep(2000)) api(2, "POST", "/rooms/lobby/posts", {author: "ada", text: CONTROL ? "quick" : "slow", key: "k" + k}); })();
+    await sleep(500);
+    let ended;
+    stop(1, "SIGTERM").then(() => ended = now());
+    while (!ended || now() - ended < 5000) {
+      const at = now();
+      await bob.post("lobby", "b" + at).catch(() => {});
+      took.push(now() - at);
+      await sleep(300);
+    }
+    verdict(Math.max(...took) > 5000, `The slowest of Bob's ${took.length} posts took ${Math.max(...took)} ms.`);
+  },
+
+  // Ada's link goes silent, as a phone's does in a tunnel, and Bob then posts. In the control she closes it first.
+  async "broken-link-gets-no-push"() {
+    const got = backend();
+    await cluster(3, webhook("missed"));
+    await add("lobby", "ada");
+    const hers = link(9), ada = await live(client("ada", 9));
     await sleep(3000);
-    const [own, direct] = await Promise.all([ada.ask({type: "post", room: "news", text: "hello"}), api(3, "POST", "/rooms/news/posts", {author: "cy", text: "hello"})]);
-    verdict(own.type !== "accepted" || direct.status !== 200, `Beside ${6 * count} slow posts of one author, a member's post got ${own.reason ?? own.type}, and one through the API ${direct.status}.`);
+    CONTROL ? ada.close() : hers.state = "stalled";
+    await sleep(5000);
+    await post("lobby", "hello");
+    const isPushed = await until(() => got.flatMap(it => it.missed ?? []).some(it => it.users.includes("ada")), 80000);
+    need(!ada.of("post").length, "she got the post");
+    verdict(!isPushed, `She never got the post, and the backend was ${isPushed ? "" : "not "}told so within 80 s.`);
   },
 })[process.argv[2]]();

@@ -1,11 +1,12 @@
-"""Nodes of the library, with no fault."""
+"""Nodes of the library, with no fault but a restart."""
+import time
 from rig import beside, library
 
-FINDS = ["initial-value-erases-new-fields", "offers-overflow-a-small-mailbox"]
+FINDS = ["initial-value-erases-new-fields", "offers-overflow-a-small-mailbox", "history-crowd"]
 
 
 class Rig(library.Rig):
-    sources = beside(__file__, "Bounds.java", "Credits.java")
+    sources = beside(__file__, "Bounds.java", "Credits.java", "Pages.java")
 
     def begin(r, app, nodes, *flags):
         r.app, r.flags = app, ["-XX:ActiveProcessorCount=2", "-Xmx512m", *flags]
@@ -31,3 +32,24 @@ def offers_overflow_a_small_mailbox(r, control):
     ends = {limit: n1("local", limit, 1 if control else 200, 8) for limit in (4, 6, 8, 16)}
     print(ends)
     return any("OVERFLOW" in it for it in ends.values())
+
+
+def history_crowd(r, control):
+    """Eighty callers on each node ask for a history with one message of 15 MB, which is only on disk. In the control they ask in turn."""
+    n1, *_ = r.begin("Pages", 3, "-Xmx2g", "-XX:-UseSerialGC", "-XX:+UseG1GC", "-XX:TieredStopAtLevel=4")
+    n1.ok("publish", 15_000_000)
+    r.close()
+    r.start_all()
+    time.sleep(10)
+    owner = n1.ok("publish", 0).split()[-1]
+    askers = [x for x in r.nodes if x.name != owner]
+    beside_it = [i for i in range(30) if n1.ok("nap", i, 0).endswith(owner)]
+    failed = []
+    for _ in range(3):
+        calls = [askers[i % 2].ask("nap", i, 6000) for i in beside_it]
+        time.sleep(1)
+        pages = [x("page") for x in r.nodes * 20] if control else [it.result(120) for it in [x.ask("page") for x in r.nodes * 80]]
+        failed += [it for it in (call.result(120) for call in calls) if not it.startswith("ok")]
+        print(sum(it.startswith("ok") for it in pages), "of", len(pages), "pages came, and", len(failed), "other calls have failed", failed[:1])
+        time.sleep(3)
+    return failed or not all(x.alive() for x in r.nodes)

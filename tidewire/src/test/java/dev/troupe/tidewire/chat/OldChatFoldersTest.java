@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.supervision.RestartLimit;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -78,6 +80,12 @@ class OldChatFoldersTest {
           .allMatch(EndedStay::isRemoval);
       checkThatEveHearsOfHerLoss(nodes.getLast(), chat, keptRemovals);
     }
+  }
+
+  @Test
+  @KnownBug("W1221")
+  void theEarlierOneForgetsNoStayEither(@TempDir Path folder) throws IOException {
+    theirMembershipsAreConvertedWhole("3cbd999b", "troupe-ff065f09", true, folder);
   }
 
   /** She brings no cursor, and has never seen the room from which she was removed. */

@@ -105,9 +105,16 @@ class OpenBugsTest {
 
   @Test
   @Cores(2)
-  @KnownBug(value = "W2594", race = true)
-  void oneAuthorsSlowChecksRefuseNobodyElse() {
-    assertPasses("open/one-author-takes-all-checks");
+  @KnownBug(value = "W2604", race = true)
+  void aSlowCheckDelaysNobodyElseWhileItsRoomMoves() {
+    assertPasses("open/slow-check-stalls-a-moving-room");
+  }
+
+  @Test
+  @Cores(2)
+  @KnownBug(value = "W2612", race = true)
+  void aMemberWhoseLinkHasJustBrokenGetsAPush() {
+    assertPasses("open/broken-link-gets-no-push");
   }
 
   @Test
