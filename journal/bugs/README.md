@@ -762,7 +762,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2433](D2433-edits-outgrow-a-run.md). Edits make a run grow until its homes run out of memory
 - [N1970](N1970-a-watcher-gets-no-connection-on-saturated-cores.md). A watcher gets `NO_CONNECTION` on saturated cores (*open*)
 - [D2180](D2180-the-log-words-a-restore-as-a-loss.md). A node's log words a restore as a loss
-- [T2300](T2300-live-is-told-at-a-late-relays-head.md). `Live` is told at the head of a relay that is late (*open*)
+- [T2300](T2300-live-is-told-at-a-late-relays-head.md). `Live` is told at the head of a relay that is late
 
 **Found at or after 0.1.0**
 - [T2434](T2434-a-clearing-takes-later-messages.md). A clearing deletes what was published after it
@@ -771,6 +771,9 @@ Those marked *open* are not, or not wholly, fixed.
 - [T2437](T2437-memory-outlasts-a-topics-limits.md). An owner's memory serves posts that no erasure can find
 - [D2438](D2438-a-size-counts-what-is-gone.md). A topic's size counts what was replaced or erased
 - [T2439](T2439-an-edit-outlives-its-post.md). An edit's notice outlives its post
+- [W2460](W2460-a-late-node-leaves-its-clients-in-silence.md). A late node leaves its clients with neither posts nor a signal (*open*)
+- [W2461](W2461-a-signals-check-blocks-its-session.md). A user who types gets no posts, if `mayPost` blocks
+- [T2462](T2462-an-erased-post-is-replayed.md). An erased post is replayed to a client that connects after the erasure
 - [W2490](W2490-a-removed-users-post-appears.md). A removed user's post appears after the removal's answer
 - [W2491](W2491-an-erased-user-keeps-what-was-on-its-way.md). An erased user keeps what was on its way
 - [W2492](W2492-rejoining-members-keep-an-erasure-open.md). Members who join again keep a room's erasure open
