@@ -23,7 +23,7 @@ import java.util.function.Function;
  * <p><b>Invariant:</b> a home gives a gap up only if another seat says that it is gone, or if no
  * seat has it. Those answers count under one roster, in which no spare drops what this home lacks.
  * If the seats that have lost their stores may have had all its copies, the view records that
- * first.
+ * first. Any other loss goes among the {@link LostRecords} first.
  *
  * <p>A backup may have a head from one folder, and from older folders not the blocks just below it.
  * The last block before that hole is then a stray, which nothing can vouch for any more. So after a
@@ -42,6 +42,12 @@ final class Repair {
 
     /** Blocks have proved lost under the roster of that number. */
     void onLoss(long roster);
+
+    /** Whether this home has found damage in the name's blocks, and not yet mended all of it. */
+    boolean hasDamage();
+
+    /** No seat has these records. Returns whether that is on record, so that they may go. */
+    boolean tryRecordLoss(long after, long through);
 
     /** Every seat in reach has answered, and none has the blocks of a gap. */
     void onOutOfReach();
@@ -125,7 +131,7 @@ final class Repair {
               this::haveAllReplied, _ -> false, strays -> onStrays(gap, strays));
       ask(new LogQuestion.Strays(gap), goal);
     } else {
-      file(gap, found, gone);
+      file(gap, found, gone, goneThrough(replies) <= gap.after());
     }
   }
 
@@ -167,10 +173,17 @@ final class Repair {
                     .thenComparingLong(Block::author))
             .stream()
             .toList();
-    file(gap, best, best.isEmpty() ? gap.through() : 0);
+    file(gap, best, best.isEmpty() ? gap.through() : 0, false);
   }
 
-  private void file(Fetch gap, List<Block> found, long gone) {
+  /** A gap {@code isUnexplained} unless it has expired, or is on record here or elsewhere. */
+  private void file(Fetch gap, List<Block> found, long gone, boolean isUnexplained) {
+    if (found.isEmpty()
+        && (isUnexplained || listener.hasDamage())
+        && !listener.tryRecordLoss(gap.after(), Math.min(gone, gap.through()))) {
+      giveUp();
+      return;
+    }
     onDisk(
         entries -> {
           entries.blocks().onFetched(shard, gap, found, gone);

@@ -510,6 +510,8 @@ public final class Blocks {
     if (!damaged.isEmpty()) {
       damaged.forEach((key, row) -> runs.discard(slot, key, row));
       entries.write(slot);
+      // An asker would take an empty answer to mean that this seat has none of them.
+      return consecutive(slot, after, through, enoughBytes, detail);
     }
     return found;
   }

@@ -2,6 +2,7 @@ package dev.troupe.log.store;
 
 import dev.troupe.log.wire.Buffers;
 import dev.troupe.process.Bytes;
+import dev.troupe.state.disk.ClosedStore;
 import dev.troupe.state.disk.Segments;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.disk.StorageException;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +55,25 @@ final class Journal {
     }
 
     void onChange(long number, int shard, Bytes name, Bytes entry);
+  }
+
+  /** Finds where the unbroken row of pages ends in a store that is closed. */
+  static final class End implements ClosedStore.JournalReader {
+    @Override
+    public byte[] key() {
+      return LogLayout.journalKey();
+    }
+
+    @Override
+    public long endOf(byte[] row, Segments files) {
+      ByteBuffer in = LogLayout.open(row);
+      long identity = in.getLong();
+      long end = in.getLong();
+      for (JournalPage page : pagesIn(files, identity, end, (_, _) -> {})) {
+        end = page.first() == end ? page.end() : end;
+      }
+      return end;
+    }
   }
 
   private static final int MOST_SEGMENTS = 256;
@@ -102,17 +123,29 @@ final class Journal {
     confirmEnd();
   }
 
-  private void findPages() {
+  /** The whole ones that end above a number, in order. */
+  private static List<JournalPage> pagesIn(
+      Segments files, long identity, long from, BiConsumer<Integer, byte[]> onSegment) {
     List<JournalPage> pages = new ArrayList<>();
-    Map<Integer, Boolean> isClear = new LinkedHashMap<>();
-    byte[] zeros = new byte[files.segmentBytes()];
     for (int segment : files.list()) {
       byte[] bytes = files.read(segment);
-      isClear.put(segment, Arrays.equals(bytes, zeros));
+      onSegment.accept(segment, bytes);
       pages.addAll(JournalPage.findAll(segment, bytes, identity, files.sectorBytes()));
     }
-    pages.removeIf(page -> page.end() <= keptFrom);
+    pages.removeIf(page -> page.end() <= from);
     pages.sort(Comparator.comparingLong(JournalPage::first));
+    return pages;
+  }
+
+  private void findPages() {
+    Map<Integer, Boolean> isClear = new LinkedHashMap<>();
+    byte[] zeros = new byte[files.segmentBytes()];
+    List<JournalPage> pages =
+        pagesIn(
+            files,
+            identity,
+            keptFrom,
+            (segment, bytes) -> isClear.put(segment, Arrays.equals(bytes, zeros)));
     for (JournalPage page : pages) {
       if (page.first() != next) {
         throw damaged("the page with change %d is missing, or is there twice".formatted(next));

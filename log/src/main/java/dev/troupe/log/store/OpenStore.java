@@ -1,11 +1,13 @@
 package dev.troupe.log.store;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.state.disk.RocksStorage;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.disk.Table;
 import dev.troupe.state.disk.Volumes;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,6 +53,12 @@ public final class OpenStore {
       stripes.add(new Entries(this, stripe, memory, draft, payloads));
     }
     replay();
+    stripes.forEach(Entries::mendShortVolumes);
+  }
+
+  /** Whether the closed store in a folder was emptied, or replaced by an older one. */
+  public static boolean wasPutBack(Path folder) {
+    return RocksStorage.isBehindItsMark(folder, new Journal.End());
   }
 
   private void replay() {

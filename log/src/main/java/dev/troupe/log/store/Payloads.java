@@ -115,6 +115,13 @@ final class Payloads {
     return files.read(extent.volume(), extent.range());
   }
 
+  /** Whether it ends beyond the file of one of these volumes. */
+  boolean isCutOff(Extent extent) {
+    return volumes.get(extent.volume()) instanceof Volume it
+        && extent.offset() + extent.length() > it.size - it.missingBytes
+        && it.missingBytes > 0;
+  }
+
   static StorageException damaged(int volume, String why) {
     return new StorageException(
         "volume %d of the logs is damaged: %s".formatted(volume, why), true, null);

@@ -223,6 +223,10 @@ final class RunRows {
     }
   }
 
+  static @Nullable Extent extentOf(byte[] stored) {
+    return extentIn(new PackedInput(stored, 0));
+  }
+
   private static @Nullable Extent extentIn(PackedInput stored) {
     return stored.get() == TAG ? Extent.read(stored) : null;
   }

@@ -22,6 +22,9 @@ final class Volume {
   /** By then it is to be emptied, since it has records that have expired. */
   long dueMillis = LogSlot.NEVER;
 
+  /** Its file is shorter by so much, until the opening has mended it. */
+  int missingBytes;
+
   /** See {@link Payloads#isSettled}. */
   boolean hasMoved;
 
@@ -36,7 +39,7 @@ final class Volume {
    * <pre>
    * a file without a row           no row has ever pointed to it, so it is deleted
    * a file longer than its row     the same for its end
-   * a file missing or too short    damage, unless nothing in it is live
+   * a file missing or too short    see {@link ShortVolumes}, unless nothing in it is live
    * </pre>
    */
   static List<Volume> recoverAll(Table table, Volumes files) {
@@ -49,7 +52,7 @@ final class Volume {
     for (Volume volume : all) {
       int size = sizes.remove(volume.number) instanceof Integer found ? found : 0;
       if (size < volume.size && volume.liveBytes > 0) {
-        throw Payloads.damaged(volume.number, "it is missing, or too short");
+        volume.missingBytes = volume.size - size;
       } else if (size > volume.size) {
         files.truncate(volume.number, volume.size);
       }

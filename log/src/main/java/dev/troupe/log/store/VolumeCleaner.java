@@ -3,7 +3,9 @@ package dev.troupe.log.store;
 import dev.troupe.state.disk.Table;
 import dev.troupe.state.disk.Volumes.Range;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,11 @@ final class VolumeCleaner {
   private @Nullable Volume emptied;
 
   private int next;
+
+  /** It takes the place of labels that are damaged. */
+  private @Nullable RunSearch search;
+
+  private final Queue<RunSearch.Found> found = new ArrayDeque<>();
 
   VolumeCleaner(Table table, Draft draft, Payloads payloads, RunRows runs) {
     this.table = table;
@@ -52,6 +59,8 @@ final class VolumeCleaner {
     if (emptied == null) {
       emptied = mostWorthEmptying(nowMillis, isRoomShort);
       next = 0;
+      search = null;
+      found.clear();
     }
     if (emptied != null) {
       payloads.close(emptied);
@@ -77,25 +86,45 @@ final class VolumeCleaner {
   private void moveSome(Volume volume) {
     long enough = draft.bytesTouched() + Blocks.EFFORT_BYTES;
     while (volume.liveBytes > 0 && draft.bytesTouched() < enough) {
-      ByteBuffer label = ByteBuffer.wrap(take(volume, Payloads.LABEL_BYTES));
-      int length = label.getInt();
-      byte[] key = take(volume, label.getInt());
-      runs.moveIfAt(key, volume.number, next);
-      draft.onTouched(Payloads.LABEL_BYTES + key.length + (1 << 10));
-      skip(volume, length);
+      if (!found.isEmpty()) {
+        RunSearch.Found run = found.remove();
+        runs.moveIfAt(run.key(), volume.number, run.extent().offset());
+      } else if (search == null) {
+        if (!moveByLabel(volume)) {
+          search = new RunSearch(draft, it -> it.volume() == volume.number);
+        }
+      } else if (search.hasMore()) {
+        found.addAll(search.nextPage());
+      } else {
+        throw Payloads.damaged(volume.number, "its row counts runs that have no row");
+      }
+      draft.onTouched(1 << 10);
     }
+  }
+
+  /** Returns false if the labels have led astray. */
+  private boolean moveByLabel(Volume volume) {
+    if (volume.size - next < Payloads.LABEL_BYTES) {
+      return false;
+    }
+    ByteBuffer label = ByteBuffer.wrap(take(volume, Payloads.LABEL_BYTES));
+    int length = label.getInt();
+    int keyLength = label.getInt();
+    if (length < 0 || keyLength <= 0 || (long) length + keyLength > volume.size - next) {
+      return false;
+    }
+    byte[] key = take(volume, keyLength);
+    if (key[0] == LogLayout.RUNS) {
+      runs.moveIfAt(key, volume.number, next);
+    }
+    next += length;
+    return true;
   }
 
   private byte[] take(Volume volume, int length) {
     var range = new Range(next, length);
-    skip(volume, length);
-    return payloads.files().read(volume.number, range);
-  }
-
-  private void skip(Volume volume, int length) {
-    if (length < 0 || length > volume.size - next) {
-      throw Payloads.damaged(volume.number, "its labels do not lead to all of its runs");
-    }
     next += length;
+    draft.onTouched(length);
+    return payloads.files().read(volume.number, range);
   }
 }

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.log.runtime.HeldLog;
+import dev.troupe.log.runtime.LogService;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.disk.Volumes;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bytes that change in the volumes of running nodes. */
 class ChangedBitsStoriesTest extends RecordsStories {
@@ -20,15 +24,11 @@ class ChangedBitsStoriesTest extends RecordsStories {
   /** D2030. */
   @Test
   void changesOnAllThreeDisksLoseNothingAndEachIsMended() {
-    recordBytes = 1_000;
-    start(3);
-    HeldLog log = open(cluster.machine(0), ID);
-    post(log, POSTS, 1);
-    simulation.runFor(ofMinutes(2));
+    HeldLog log = longLog();
 
     for (int round = 0; round < 3; round++) {
       for (int node = 0; node < 3; node++) {
-        spoil(cluster.machine(node), (node + round) % 3);
+        spoil(cluster.machine(node), 50 + 100 * ((node + round) % 3));
       }
       for (Machine reader : simulation.machines()) {
         assertThat(read(reader, log.tip())).isEqualTo(numbers(1, POSTS));
@@ -40,10 +40,62 @@ class ChangedBitsStoriesTest extends RecordsStories {
         .allMatch(it -> LogDisk.of(it).lastSetAside() == Storage.SetAside.NEVER);
   }
 
-  /** It clears a record's number in one third of the log, wherever that lies by now. */
-  private static void spoil(Machine machine, int third) {
+  /** D2662. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPostWithNoSoundCopyStaysOnRecordUntilAccepted(boolean isOneDiskReplaced) {
+    HeldLog log = longLog();
+
+    simulation.machines().forEach(it -> spoil(it, 150));
+    if (isOneDiskReplaced) {
+      cluster.machine(2).crash();
+      LogDisk.of(cluster.machine(2)).setAside();
+      cluster.machine(2).start();
+      cluster.awaitReady();
+    }
+
+    List<Long> lost = new ArrayList<>(numbers(1, POSTS));
+    lost.removeAll(read(cluster.machine(0), log.tip()));
+    assertThat(lost).contains(150L).hasSizeLessThan(40);
+    simulation.runFor(ofSeconds(10));
+    post(log, 1, 1);
+    restartAll();
+    assertThat(lostRecords())
+        .containsOnly(
+            "room/lobby at %d to %d".formatted(START + lost.getFirst(), START + lost.getLast()));
+
+    simulation.machines().forEach(it -> it.node().part(LogService.class).acceptLostRecords());
+    simulation.runFor(ofSeconds(1));
+    restartAll();
+    assertThat(lostRecords()).isEmpty();
+  }
+
+  private HeldLog longLog() {
+    recordBytes = 1_000;
+    start(3);
+    HeldLog log = open(cluster.machine(0), ID);
+    post(log, POSTS, 1);
+    simulation.runFor(ofMinutes(2));
+    return log;
+  }
+
+  private void restartAll() {
+    simulation.machines().forEach(Machine::crash);
+    simulation.machines().forEach(Machine::start);
+    cluster.awaitReady();
+    simulation.runFor(ofSeconds(10));
+  }
+
+  private List<String> lostRecords() {
+    return simulation.machines().stream()
+        .flatMap(it -> it.node().part(LogService.class).lostRecords().stream())
+        .toList();
+  }
+
+  /** It clears a record's number, wherever that lies by now. */
+  private static void spoil(Machine machine, long record) {
     Volumes volumes = LogDisk.of(machine).volumes();
-    byte[] number = ByteBuffer.allocate(Long.BYTES).putLong(50 + 100L * third).array();
+    byte[] number = ByteBuffer.allocate(Long.BYTES).putLong(record).array();
     int[] found = {0};
     volumes
         .sizes()

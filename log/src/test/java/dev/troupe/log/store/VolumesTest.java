@@ -105,19 +105,60 @@ class VolumesTest {
     return keys;
   }
 
+  /** D2661. */
   @ParameterizedTest
-  @ValueSource(strings = {"missing", "short"})
-  void aVolumeThatLacksWhatARowPointsToIsDamage(String harm) throws IOException {
-    post(LASTING, 100);
-    Path volume = logs.resolve("volume-1");
-    byte[] bytes = Files.readAllBytes(volume);
-    Files.write(volume, Arrays.copyOf(bytes, bytes.length - 1));
-    if (harm.equals("missing")) {
-      Files.delete(volume);
-    }
+  @ValueSource(ints = {1, 5_000, 100_000, Integer.MAX_VALUE})
+  void whatAShortOrMissingVolumeLacksIsAGapFromTheOpeningOn(int lostBytes) throws IOException {
+    post(BRIEF, 100);
+    restart();
+    post(LASTING, 500);
+    shorten("volume-2", lostBytes);
+    List<Block> all = Histories.blocksThrough(LASTING, 500);
 
-    assertThatThrownBy(this::restart)
-        .isInstanceOfSatisfying(StorageException.class, it -> assertThat(it.isDamaged()).isTrue());
+    restart();
+
+    assertThat(entries().blocks().takeGapped()).containsOnly(new Blocks.Gapped(0, LASTING));
+    restart();
+    assertThat(entries().blocks().list(0, Bytes.EMPTY).names())
+        .filteredOn(Blocks.Listed::mayLack)
+        .extracting(Blocks.Listed::name)
+        .containsExactly(LASTING);
+    Fetch gap = requireNonNull(entries().blocks().lackOf(0, LASTING).gap());
+    List<Block> lacking = all.subList((int) gap.after(), (int) gap.through());
+    assertThat(lacking.stream().mapToLong(it -> it.records().length()).sum())
+        .isLessThan(lostBytes + 2L * Blocks.RUN_BYTES);
+    assertThat(read(LASTING)).isSubsetOf(all).hasSize(500 - lacking.size());
+    entries().blocks().onFetched(0, gap, lacking, 0);
+    tidy(NOW);
+    restart();
+    assertThat(read(LASTING)).isEqualTo(all);
+    assertThat(read(BRIEF)).isEqualTo(Histories.blocksThrough(BRIEF, 100));
+  }
+
+  private void shorten(String volume, int lostBytes) throws IOException {
+    byte[] bytes = Files.readAllBytes(logs.resolve(volume));
+    Files.delete(logs.resolve(volume));
+    if (lostBytes < bytes.length) {
+      Files.write(logs.resolve(volume), Arrays.copyOf(bytes, bytes.length - lostBytes));
+    }
+  }
+
+  /** D2661. The bytes are of the first label's two lengths, and of its key. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 4, 7, 8, 12})
+  void aVolumeWithAChangedLabelIsEmptiedAllTheSame(int at) throws IOException {
+    post(LASTING, 500);
+    post(BRIEF, 5_000);
+    byte[] bytes = Files.readAllBytes(logs.resolve("volume-1"));
+    bytes[at] ^= 0x40;
+    Files.write(logs.resolve("volume-1"), bytes);
+    restart();
+
+    expireTheBriefOne();
+    tidy(NOW);
+
+    assertThat(logs.resolve("volume-1")).doesNotExist();
+    assertThat(read(LASTING)).isEqualTo(Histories.blocksThrough(LASTING, 500));
   }
 
   /** D2030. */

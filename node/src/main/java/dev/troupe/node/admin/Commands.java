@@ -47,6 +47,7 @@ public final class Commands implements AutoCloseable {
           "down",
           "confirm",
           "accept-loss",
+          "accept-loss-here",
           "found",
           "revive",
           "revive-here",
@@ -175,6 +176,10 @@ public final class Commands implements AutoCloseable {
       case "down" -> down(request);
       case "confirm" -> confirm();
       case "accept-loss" -> acceptLoss();
+      case "accept-loss-here" -> {
+        subject.log().acceptLostRecords();
+        yield true;
+      }
       case "found" -> found(request.required("nodes"));
       case "drain" -> drain(request.required("node"));
       default -> throw Refusal.unknown("There is no command '" + request.command() + "'");
@@ -297,13 +302,17 @@ public final class Commands implements AutoCloseable {
   }
 
   private Object acceptLoss() {
-    boolean endsARestore =
-        subject.restoration().isUnderWay() && survey().looseEnds().backupsSound();
+    ClusterSurvey survey = survey();
+    boolean endsARestore = subject.restoration().isUnderWay() && survey.looseEnds().backupsSound();
     View view =
         subject.cluster().view().orElseThrow(() -> Refusal.unavailable("It has no view yet"));
     Loss loss = view.loss();
     List<Integer> logs = view.logs().unaccepted();
-    if (loss.equals(Loss.NONE) && logs.isEmpty() && !view.horizon().awaitsAcceptance()) {
+    List<String> records = survey.lostRecords();
+    if (!records.isEmpty()) {
+      LOG.warn("An operator has accepted the loss of the durable messages of {}", records);
+      tellAll(AdminRequest.of("accept-loss-here"));
+    } else if (loss.equals(Loss.NONE) && logs.isEmpty() && !view.horizon().awaitsAcceptance()) {
       throw Refusal.invalid("No loss is on record");
     }
     if (endsARestore) {

@@ -58,6 +58,11 @@ public final class ClusterSurvey {
     return losses.looseEnds();
   }
 
+  /** The durable messages of which some node has found no sound copy, in words. */
+  public List<String> lostRecords() {
+    return losses.lostRecords();
+  }
+
   /** Whom to ask, by name: the members, and whoever is in reach without being one yet. */
   public static Collection<Member> nodesKnownTo(InspectedNode subject) {
     var nodes = new TreeMap<>(subject.cluster().view().orElse(NO_VIEW).members());

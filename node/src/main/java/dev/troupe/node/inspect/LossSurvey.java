@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges which nodes and disks a cluster is missing, and says how to go on without them. */
 final class LossSurvey {
+  private static final int LOSSES_NAMED = 10;
+
   private final View view;
   private final MembershipStatus membership;
   private final Map<String, Vitals> answers;
@@ -109,6 +111,15 @@ final class LossSurvey {
 
   List<String> warnings() {
     var warnings = new ArrayList<>(losses());
+    List<String> lost = lostRecords();
+    if (!lost.isEmpty()) {
+      warnings.add(
+          ("DURABLE POSTS ARE LOST, since no node has a sound copy: %s%s. Their topics go on, and"
+                  + " readers get a gap. Check the disks, and then run 'bin/troupe accept-loss'")
+              .formatted(
+                  String.join(", ", lost.subList(0, Math.min(lost.size(), LOSSES_NAMED))),
+                  lost.size() > LOSSES_NAMED ? ", and more that the nodes have logged" : ""));
+    }
     if (!membership.removed().isEmpty()) {
       warnings.add(
           (isSoundRestore()
@@ -121,6 +132,10 @@ final class LossSurvey {
               .formatted(membership.removed()));
     }
     return warnings;
+  }
+
+  List<String> lostRecords() {
+    return answers.values().stream().flatMap(it -> it.lostRecords().stream()).distinct().toList();
   }
 
   private List<String> losses() {

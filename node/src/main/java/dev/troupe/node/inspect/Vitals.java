@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  * @param soundBackup whether it runs on a backup in which it has found no store missing or damaged
  * @param backupsMembers the names in the view of the backup that it runs on, if it does
  * @param newestVersion the wire version of its release
+ * @param lostRecords the durable messages of which it has found no sound copy, in words
  */
 public record Vitals(
     InspectedNode.Phase phase,
@@ -77,7 +78,8 @@ public record Vitals(
     boolean restoring,
     boolean soundBackup,
     Set<String> backupsMembers,
-    int newestVersion) {
+    int newestVersion,
+    List<String> lostRecords) {
   private static final int EXPORTS_NAMED = 5;
 
   /** A node of an older version says nothing of what it has given up, or is behind on. */
@@ -88,6 +90,7 @@ public record Vitals(
     behind = Objects.requireNonNullElse(behind, Set.of());
     lagging = Objects.requireNonNullElse(lagging, Set.of());
     backupsMembers = Objects.requireNonNullElse(backupsMembers, Set.of());
+    lostRecords = Objects.requireNonNullElse(lostRecords, List.of());
   }
 
   /** Of this node. It waits for nothing. */
@@ -130,7 +133,8 @@ public record Vitals(
         subject.restoration().isUnderWay(),
         subject.restoration().seemsSound(subject),
         subject.restoration().members(subject),
-        Versions.NEWEST);
+        Versions.NEWEST,
+        subject.log().lostRecords());
   }
 
   private static String inWords(StuckExport export) {

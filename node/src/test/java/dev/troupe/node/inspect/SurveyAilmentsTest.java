@@ -74,7 +74,8 @@ class SurveyAilmentsTest {
             false,
             false,
             Set.of(),
-            0),
+            0,
+            List.of()),
         Object::toString);
   }
 }

@@ -76,8 +76,11 @@ final class SegmentFiles implements Segments, AutoCloseable {
 
   /** Whether the segments in a directory have once come further than their own mark says. */
   static boolean areBehindTheirMark(Path directory) throws IOException {
-    return Watermark.read(directory.resolve(MARK))
-        < Watermark.readIfPresent(outsideMarkOf(directory));
+    return Watermark.read(directory.resolve(MARK)) < markedOutside(directory);
+  }
+
+  static long markedOutside(Path directory) throws IOException {
+    return Watermark.readIfPresent(outsideMarkOf(directory));
   }
 
   private static Path outsideMarkOf(Path directory) {

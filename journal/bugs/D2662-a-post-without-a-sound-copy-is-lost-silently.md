@@ -1,0 +1,17 @@
+# D2662. A post without a sound copy is lost, and no loss is recorded
+
+**Found by** a model's test of damaged disks on real nodes.
+
+**How it showed.** One bit of a post changed on two disks, and the third was replaced. The post was gone, and `status` said that all was well.
+
+**Cause.** A repair recorded a loss only if enough seats had lost their stores.
+
+**Fix.** A home writes a gap that no seat has into the file `logs.gaps` before it gives it up. `status` warns of it by name and offsets until `accept-loss`. A read that finds a damaged run now reads again, since its asker would take an empty answer for the whole range.
+
+**Test.** `ChangedBitsStoriesTest#aPostWithNoSoundCopyStaysOnRecordUntilAccepted`.
+
+**Cost.** One more round of the repair for each such gap.
+
+**What lost.** To record the loss in the view would stop the shard and begin new epochs, though no head is in doubt.
+
+**What is left.** Each node keeps its own list, of 100 gaps at most, and logs the rest. And a run of about 32 kB has one checksum, so the post's neighbours still go with it. A checksum for each block, at the end of the run's extent, was built, and kept all but the damaged post in the case `silent-hole`. It changes the layout of volumes, so it has to wait for a new folder format. CRC32C could locate one changed bit without that, but would also "mend" about one in 10,000 larger faults into a wrong text.
