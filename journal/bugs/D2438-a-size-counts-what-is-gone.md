@@ -8,7 +8,7 @@
 
 A count of freed bytes in the head lost. It would go on counting what has since expired, and old topics would have none.
 
-**Test.** `RevisedSizesTest`.
+**Tests.** `RevisedSizesTest`, and under random faults `RevisionsInFaultsTest#noHomeDeletesWhatIsWithinTheSize`.
 
 **Cost.** A seat reads an amended log's index once when the log first seems too large, in steps of 512 kB. It remembers the sums of up to 1,024 large logs for each stripe. Edits that enlarge messages count two of their three copies towards the time to look, so such a log may keep up to half as much again as its limit.
 

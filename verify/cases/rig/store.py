@@ -33,6 +33,12 @@ class Rig(operations.Rig):
         pairs = [(a, b) for a in some for b in s.nodes if b not in some]
         sp.run(['nft', '-f', '-'], text=True, check=True, input='table inet t { chain c { type filter hook input priority 0;\n' + ''.join(f'ip saddr 127.0.0.{x.i} ip daddr 127.0.0.{y.i} drop\n' for a, b in pairs for x, y in ((a, b), (b, a))) + '}\n}\n')
         return lambda: sp.run(['nft', 'delete', 'table', 'inet', 't'], check=True)
+    def slow_syncs(s, millis):
+        """Each fsync takes so much longer. Call it first before any node starts."""
+        if 'LD_PRELOAD' not in s.env:
+            sp.run(['gcc', '-O1', '-shared', '-fPIC', '-o', s.dir + '/slow.so', APPS + '/../../passivation/slow.c', '-ldl'], check=True)
+            s.env.update(LD_PRELOAD=s.dir + '/slow.so', DISK_FAULT=s.dir + '/slow')
+        open(s.dir + '/slow', 'w').write(str(millis))
     def said(s, at=None):
         code, text = s.troupe('status', at=at or s.live()[0])
         return f'status exits with {code}: ' + ' | '.join(l[:330] for l in text.splitlines() if l and not re.match(r'NODE|n\d+ +up ', l))[:900]

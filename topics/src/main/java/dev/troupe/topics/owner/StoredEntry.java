@@ -5,6 +5,7 @@ import dev.troupe.log.runtime.LogRecord;
 import dev.troupe.process.Bytes;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Revision;
+import dev.troupe.topics.TopicUnavailableException;
 import dev.troupe.topics.wire.TopicEntry;
 import java.util.OptionalLong;
 
@@ -17,6 +18,9 @@ import java.util.OptionalLong;
 record StoredEntry(long offset, TopicEntry.Front front, Bytes message, int blockBytes) {
   static StoredEntry of(LogRecord record, int blockBytes, Codec codec) {
     Bytes entry = TopicEntry.of(record);
+    if (entry.length() == 0) { // Its cut may yet come to nothing, so it is not surely gone.
+      throw new TopicUnavailableException("The message is being erased; try again");
+    }
     var front = TopicEntry.Front.of(entry, codec);
     Bytes message = Bytes.copyOf(entry.toArray(), front.length(), entry.length() - front.length());
     return new StoredEntry(record.offset(), front, message, blockBytes);

@@ -10,6 +10,7 @@ import dev.troupe.topics.Event;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.ScanPage;
+import dev.troupe.topics.TopicLimits;
 import dev.troupe.topics.simulation.RevisedCluster.Clear;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,6 +58,33 @@ class RevisionsInFaultsTest {
     assertThat(erased).isNotEmpty().filteredOn(disks::contains).isEmpty();
     assertThat(standing.values()).allMatch(disks::contains);
     assertThat(read(nodes)).isEqualTo(standing);
+  }
+
+  /** D2438. It never keeps half of its size, and appends that several times over. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noHomeDeletesWhatIsWithinTheSize(long seed) {
+    var nodes = new RevisedCluster(seed, Duration.ofHours(1));
+    nodes.ask(null, it -> new RevisedCluster.Keep(new TopicLimits(null, 200_000L), it));
+    long first = nodes.say("<first>");
+    for (int step = 0; step < STEPS / 3; step++) {
+      if (!isFaulty && nodes.simulation.random().nextInt(3) == 0) {
+        strikeSoon(nodes);
+      }
+      String text = step + " ".repeat(5000);
+      long said =
+          RevisedCluster.offsetIn(nodes.ask(keyOf(text), it -> new RevisedCluster.Say(text, it)));
+      nodes.ask(keyOf("edit " + text), it -> new RevisedCluster.Replace(said, text, it));
+      nodes.withdraw(said);
+      nodes.simulation.runFor(Duration.ofMillis(nodes.simulation.random().nextInt(8000)));
+    }
+
+    nodes.simulation.runFor(TO_SETTLE.plusMinutes(1));
+
+    assertThat(read(nodes)).isEqualTo(Map.of(first, "<first>"));
+    assertThat(nodes.seats().subList(0, 3))
+        .map(RevisedCluster::onDisk)
+        .allMatch(it -> it.contains("<first>"));
   }
 
   private void act(RevisedCluster nodes, String text) {

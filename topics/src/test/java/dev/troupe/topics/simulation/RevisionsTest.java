@@ -12,6 +12,7 @@ import dev.troupe.log.simulation.LogDisk;
 import dev.troupe.process.Pid;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
+import dev.troupe.topics.History;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -206,6 +208,27 @@ class RevisionsTest {
 
     nodes.ask(null, it -> new Together(List.of(new Clear(it), new Say("snapshot", it))));
     assertThat(nodes.history()).containsExactly("all gone", "snapshot");
+  }
+
+  /** T2432. */
+  @Test
+  void aReadThatMeetsAClearingTakesNoMessageForUnreadable() {
+    var pages = new ArrayList<CompletableFuture<History<String>>>();
+    for (int round = 0; round < 3; round++) {
+      long first = nodes.say("first " + round);
+      nodes.replace(first, "edited " + round); // So the owner must read from the disks.
+      var cleared = nodes.topic(0).submit(null, Clear::new);
+      while (!cleared.isDone()) {
+        pages.add(nodes.topic(0).history(null, 9, null));
+        nodes.simulation.runFor(Duration.ofNanos(200_000));
+      }
+      pages.forEach(nodes.cluster::await);
+    }
+
+    assertThat(pages)
+        .map(it -> it.resultNow().messages().size())
+        .isNotEmpty()
+        .allMatch(size -> size <= 3);
   }
 
   /** T2435. */
