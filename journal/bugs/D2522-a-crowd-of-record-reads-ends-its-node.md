@@ -1,6 +1,6 @@
 # D2522. A crowd that reads large records ends its node
 
-**Found by** a model's tests of the library and of the chat's limits on real nodes (`verify/cases`: `saves/record-crowd-ends-node`).
+**Found by** a model's tests of the library and of the chat's limits on real nodes (`verify/cases`: `saves/record-crowd-ends-node` and `conversations/reads-beside-a-bot`).
 
 **How it showed.** 10,000 reads of records of 400 kB ran a heap of 2 GB out of memory. In the chat, 3,000 users asked for the `reads` of their rooms with a bot that had 10,000 marks, and killed node after node. So did a backend that marked that bot's rooms over 250 connections.
 

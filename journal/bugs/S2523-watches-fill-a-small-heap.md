@@ -10,4 +10,4 @@
 
 **Cost.** Below a heap of 4 GiB, a node refuses watches and subscriptions sooner than it did: with 2.4 GB, at 300,000 watches.
 
-**Tests.** `SmallHeapTest#aCrowdWithinTheLimitsDoesNotEndIt` and `WatchBudgetTest#allWatchesFitIntoAnEighthOfTheHeap`.
+**Tests.** `SmallHeapTest#aCrowdWithinTheLimitsDoesNotEndIt` has the library's bound. Only the case `conversations/watches-fill-the-heap` has the chat's.

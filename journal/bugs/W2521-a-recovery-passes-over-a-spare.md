@@ -14,6 +14,6 @@
 
 **An option that lost.** A link from each spare to the era that its pass found breaks when a clerk dies between the commit and the spare. It would not have covered stored spares either.
 
-**Cost.** Between a loss or restore and that note, users without a record, or with an old one, are `unavailable` while a home of their spares is away. No format has changed.
+**Cost.** Between a loss or restore and that note, users without a record, or with an old one, are `unavailable` while a home of their spares is away. The note needs three nodes, as every change of members does. No format has changed.
 
 **Tests.** `ClerkTest#soDoThoseOfARecordThatWasLastWrittenBeforeAnEarlierLoss`, `#aRecordIsNotRebuiltWhileTheNodeWithItsSpareIsAway` and `ThirdCopyTest#soDoesAUsersFirstJoin`.

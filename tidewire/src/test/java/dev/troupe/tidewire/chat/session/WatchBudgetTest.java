@@ -70,13 +70,6 @@ class WatchBudgetTest {
     await().until(() -> watch(kim, "bob") instanceof Online);
   }
 
-  /** S2523. */
-  @Test
-  void allWatchesFitIntoAnEighthOfTheHeap() {
-    assertThat(1024L * WatchBudget.IN_ALL)
-        .isLessThanOrEqualTo(Runtime.getRuntime().maxMemory() / 8);
-  }
-
   private void othersWatch(int count) {
     var never = new CompletableFuture<Void>();
     for (int i = 0; i < count; i++) {
