@@ -8,4 +8,4 @@
 
 **A cure** needs a seat to name a large page's size first, so that the asker can bound the bytes on their way. To share equal reads would mend this case alone.
 
-**Test.** None in the project, since it needs a starved thread.
+**Test.** `OpenBugsTest#aCrowdThatReadsAHugeMessageEndsNoStream` is marked. It runs the case `open/history-crowd` on real nodes. That showed it in two runs of three on two cores.

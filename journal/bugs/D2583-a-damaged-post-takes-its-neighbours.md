@@ -2,10 +2,10 @@
 
 **Found by** a model's test of the store on real nodes.
 
-**How it shows.** One bit of a post changes on two disks, and the third is replaced. Its neighbours are lost too. History says `lost`, but `status` is well.
+**How it shows.** One bit of a post changes on two disks, and the third is replaced. Its neighbours in that run, of about 32 kB, are lost too. Since D2662 that loss is on record.
 
-**Cause.** A run has one checksum, and is wiped whole. A discarded run does not count towards a loss.
+**Cause.** A run has one checksum, and is wiped whole.
 
-**Why it is open.** No fix has been tried. One is to keep a damaged run until its repair has ended, and to record the loss.
+**Why it is open.** A fix has been built, but it needs a new folder format, and is not applied.
 
-**Test.** `OpenBugsTest#aDamagedPostTakesNoNeighboursWithItUnrecorded` is marked. It runs the case `open/silent-hole` on real nodes.
+**Test.** `OpenBugsTest#aDamagedPostTakesNoNeighboursWithIt` is marked. It runs the case `open/silent-hole` on real nodes.

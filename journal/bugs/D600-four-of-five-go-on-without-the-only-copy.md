@@ -11,3 +11,5 @@
 **Test.** `SavedStoriesTest#afterAPowerCutFourSeatsWaitForTheFifthWhichMayHaveTheOnlyCopy`, `PowerCutTest#fourOfFiveSeatsAnswerNoReadWhileTheOnlyCopyMayBeOnTheFifth`, and `MembershipStoriesTest#aRestartOfTheClusterWaitsForEveryVoterOrForAnOperator` and `#aRestartWithoutOneVoterOutbidsWhatThatVoterMayHave`. All four failed before.
 
 **Cost.** A machine that does not survive a power cut keeps the cluster waiting until an operator replaces it or gives it up.
+
+**Still open.** That cost is a known issue, and `SavedStoriesTest#afterAPowerCutANodeThatStaysDeadStopsNobody` is marked for it.

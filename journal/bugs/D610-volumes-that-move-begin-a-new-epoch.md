@@ -11,3 +11,5 @@
 **Tests.** `CopiesStoriesTest#soundVolumesThatComeBackOnOtherMachinesKeepTheEpoch` was marked. Its operator now gives that word in place of `confirm`, since no node can pass it otherwise. `RecoverTest` has both cases on real nodes.
 
 **Still open.** What is left is a known issue, and `CopiesStoriesTest#soTheyDoThoughNobodySaysThatTheyHaveMoved` is marked for it.
+
+A loss is also reported when three seats are declared down, even if the spread over zones has kept every commit. No seat knows whether a commit was narrow.

@@ -10,6 +10,7 @@
 - A message's time can go back if a topic in memory is lost as the clocks are set back.
 - One user's hundreds of connections can use up a node's watches (W38), or put off its exit by 30 s (W39). Nothing limits the rooms that a user makes.
 - A signal or a deletion that is on its way is not looked at again after its sender's removal (W2490). An edit that was given up can take effect later (W1854).
+- An expired post's edit stays on the disks, and in `scan` and exports, until its notice expires (T2439).
 - A node with an empty disk can join the wrong cluster (C3). A stop takes 80 s on a hung disk (D2). Folders of seven early commits stop the node (D37).
 - Hundreds of busy posters overload a room as they return (L14). Healthy topics wait 4.5 s for a turn (T32).
 - A watcher gets `NO_PROCESS` for the true reason (N101). A send by name takes a few seconds over its 15 (N12).

@@ -454,7 +454,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [O7](O7-a-short-stall-makes-a-write-late.md). A short stall makes the outcome of a write late
 
 **Found at or after `3cbd999b`**
-- [D600](D600-four-of-five-go-on-without-the-only-copy.md). After a power cut, four of five go on without the only copy of a write
+- [D600](D600-four-of-five-go-on-without-the-only-copy.md). After a power cut, four of five go on without the only copy of a write (*open*)
 - [D601](D601-five-nodes-fall-to-two-disks-by-themselves.md). Five nodes fall to two disks a post by themselves
 - [D602](D602-one-disk-acknowledges-a-save-of-notes.md). One disk acknowledges a save of notes
 - [D603](D603-a-clean-up-of-logs-goes-unnoticed.md). A clean-up of `logs*` goes unnoticed
@@ -822,9 +822,8 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2574](D2574-the-cache-crashes-on-another-cpu.md). The release's cache can crash a node on another CPU
 - [D2580](D2580-a-pause-makes-a-narrow-commit.md). A short pause makes a commit lie in too few zones (*open*)
 - [D2581](D2581-saves-from-a-cut-stay-narrow.md). Saves from a short cut stay in too few zones (*open*)
-- [D2582](D2582-a-short-volume-sets-a-store-aside.md). Small damage sets a whole store aside (*open*)
+- [D2582](D2582-damage-to-a-table-sets-a-store-aside.md). Damage to the table or the journal sets a whole store aside (*open*)
 - [D2583](D2583-a-damaged-post-takes-its-neighbours.md). A damaged post takes its neighbours with it (*open*)
-- [D2584](D2584-a-power-cut-parts-the-journals-marks.md). A power cut makes a sound store look rolled back (*open*)
 - [D2585](D2585-a-withdrawal-on-full-disks.md). A withdrawal on full disks makes its topic unreadable (*open*)
 - [D2586](D2586-recover-moved-comes-too-late.md). `recover --moved` has no effect if most voters stay on their machines (*open*)
 - [D2587](D2587-the-initial-value-erases-newer-fields.md). Committing a record's initial value erases a newer version's fields (*open*)
@@ -850,3 +849,6 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2615](D2615-keys-cannot-be-revoked.md). A leaked key cannot be revoked, and two ports have no TLS (*open*)
 - [L2616](L2616-costs-that-outgrow-their-job.md). Some requests cost far more than their answers (*open*)
 - [L2617](L2617-remainders-of-earlier-fixes.md). Small remainders of earlier fixes (*open*)
+- [D2660](D2660-a-power-cut-passes-for-a-store-put-back.md). After a power cut, a sound store passes for one that was put back
+- [D2661](D2661-a-short-volume-sets-a-store-aside.md). A short volume or a changed label sets a whole store aside
+- [D2662](D2662-a-post-without-a-sound-copy-is-lost-silently.md). A post without a sound copy is lost, and no loss is recorded

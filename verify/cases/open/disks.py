@@ -1,14 +1,6 @@
 """Cuts, and lost, full and damaged disks, beneath saved state and durable topics."""
 from rig.store import *
-FINDS = ['narrow-commit', 'saves-stay-narrow', 'short-volumes', 'silent-hole', 'full-disks-and-a-withdrawal']
-def posts(page): return [m[1] for m in page['all'] if m[3] in ('Post', 'Replaced')]
-def recover(r, at, others):
-    """Does what `status` asks for."""
-    for _ in range(6):
-        code, said = r.troupe('status', at=at)
-        if code == 0 and 'troupe recover' not in said: return
-        log(r.said(at)); log('recover exits with', r.troupe('recover', '--yes', at=at)[0]); each(lambda x: x.ready(15), others); time.sleep(3)
-    raise RuntimeError(said)
+FINDS = ['narrow-commit', 'saves-stay-narrow', 'silent-hole', 'full-disks-and-a-withdrawal']
 def spoil(x, v):
     """Flips one bit of a text wherever a volume has it. Returns how often."""
     count = 0
@@ -16,12 +8,6 @@ def spoil(x, v):
         with open(f, 'r+b') as o:
             for m in re.finditer(f'TEXT{v}END'.encode(), o.read()): o.seek(m.end() + 5); b = o.read(1)[0]; o.seek(m.end() + 5); o.write(bytes([b ^ 1])); count += 1
     return count
-def in_volumes(x, v): return sp.run(f'grep -qF TEXT{v}END {x.data}/logs/volume-*', shell=True, stderr=sp.DEVNULL).returncode == 0
-def sealed_history(r, topics, each_has, size):
-    """Posts, and waits until the first of each topic is in three volumes."""
-    sent = {t: [next(r.ids) for _ in range(each_has)] for t in topics}; each(lambda t: [r.must('post', t, v, size=size) for v in sent[t]], topics); end = time.time() + 120
-    while not all(sum(in_volumes(x, sent[t][0]) for x in r.nodes) >= 3 for t in topics): assert time.time() < end; time.sleep(3)
-    time.sleep(3); return sent
 def narrow_commit(r, control):
     """Two nodes are paused for 1.5 s while posts are accepted. Then a zone and one more node lose their disks. In the control one node is paused."""
     ns = n1, n2, n3, n4, n5 = r.up(5); topics = [f't{i}' for i in range(60)]; sent = {t: [next(r.ids)] for t in topics}; each(lambda t: r.must('post', t, sent[t][0]), topics)
@@ -48,16 +34,6 @@ def saves_stay_narrow(r, control):
     time.sleep(40); assert r.well(90, quiet=True); each(Node.kill, gone); each(Node.wipe, gone); log('zone a and n3 have lost their disks'); r.start(gone, secs=20); time.sleep(5); recover(r, n2, gone)
     saves = collections.Counter(each(lambda c: r.read('cell', c, 0, at=n2), ids)); kept = collections.Counter(each(lambda c: str(posts(r.read('history', c, at=n2))), ids)); assert None not in saves
     log('saved values:', dict(saves), 'posts:', dict(kept)); return saves[2] < len(ids)
-def short_volumes(r, control):
-    """One volume is a byte short on each of three disks, and all nodes restart. In the control that is so on two."""
-    ns = r.up(5); topics = [f't{i}' for i in range(60)]; sent = sealed_history(r, topics, 10, 2000); each(Node.term, ns)
-    for i, x in enumerate(ns[:2 if control else 3]):
-        f = sorted(glob.glob(x.data + '/logs/volume-*'))[i]; log(x.name, os.path.basename(f), 'loses its last byte of', os.path.getsize(f)); os.truncate(f, os.path.getsize(f) - 1)
-    assert r.start(ns); time.sleep(15); log('set aside on', [x.name for x in ns if glob.glob(x.data + '/*damaged*')]); said = r.said(); log(said)
-    recover(r, ns[3], ns); pages = dict(zip(topics, each(lambda t: r.read('history', t), topics, 30))); assert all(pages.values()), r.last_error
-    lost = [v for t in topics for v in sent[t] if v not in posts(pages[t])]
-    whole = b''.join(open(f, 'rb').read() for x in ns for f in glob.glob(x.data + '/*damaged*/volume-*') + glob.glob(x.data + '/*damaged*/journal-*'))
-    log(len(lost), 'of', 10 * len(topics), 'posts are gone, of which', sum(f'TEXT{v}END'.encode() in whole for v in lost), 'lie in the folders that were set aside'); return bool(lost)
 def silent_hole(r, control):
     """One bit of a post changes on two disks, and later the third is replaced. In the control it changes on one."""
     ns = r.up(5); sent = sealed_history(r, ['t'], 30, 10_000)['t']; v = sent[14]; homes = [x for x in ns if in_volumes(x, v)]; assert len(homes) == 3

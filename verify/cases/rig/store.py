@@ -57,3 +57,17 @@ class Small(Node):
         """Another program takes the room. A node keeps a quarter of so small a disk in reserve, so no write fails yet."""
         with open(s.folder + '/filler', 'wb') as f: os.posix_fallocate(f.fileno(), 0, shutil.disk_usage(s.folder).free - leaving)
     def free(s): os.remove(s.folder + '/filler')
+def posts(page): return [m[1] for m in page['all'] if m[3] in ('Post', 'Replaced')]
+def recover(r, at, others):
+    """Does what `status` asks for."""
+    for _ in range(6):
+        code, said = r.troupe('status', at=at)
+        if code == 0 and 'troupe recover' not in said: return
+        log(r.said(at)); log('recover exits with', r.troupe('recover', '--yes', at=at)[0]); each(lambda x: x.ready(15), others); time.sleep(3)
+    raise RuntimeError(said)
+def in_volumes(x, v): return sp.run(f'grep -qF TEXT{v}END {x.data}/logs/volume-*', shell=True, stderr=sp.DEVNULL).returncode == 0
+def sealed_history(r, topics, each_has, size):
+    """Posts, and waits until the first of each topic is in three volumes."""
+    sent = {t: [next(r.ids) for _ in range(each_has)] for t in topics}; each(lambda t: [r.must('post', t, v, size=size) for v in sent[t]], topics); end = time.time() + 120
+    while not all(sum(in_volumes(x, sent[t][0]) for x in r.nodes) >= 3 for t in topics): assert time.time() < end; time.sleep(3)
+    time.sleep(3); return sent

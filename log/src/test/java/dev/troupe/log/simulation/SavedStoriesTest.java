@@ -10,6 +10,7 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.Saved;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.log.runtime.LogStatus;
@@ -167,6 +168,22 @@ class SavedStoriesTest {
 
     late.start();
     cluster.awaitReady();
+    assertThat(add(asker, id, 0)).isEqualTo(new Outcome.Replied<>(7L));
+  }
+
+  @Test
+  @KnownBug("D600")
+  void afterAPowerCutANodeThatStaysDeadStopsNobody() {
+    start(6);
+    Machine dead = nonVoter();
+    String id = idWithHome(dead);
+    int asker = seats(id).getLast().index();
+    add(asker, id, 7);
+
+    simulation.machines().forEach(Machine::crash);
+    simulation.machines().stream().filter(machine -> machine != dead).forEach(Machine::start);
+    simulation.runFor(ofSeconds(120));
+
     assertThat(add(asker, id, 0)).isEqualTo(new Outcome.Replied<>(7L));
   }
 

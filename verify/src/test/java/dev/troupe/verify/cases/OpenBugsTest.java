@@ -28,23 +28,9 @@ class OpenBugsTest {
 
   @Test
   @Cores(2)
-  @KnownBug(value = "D2582", race = true)
-  void aMissingByteOnThreeDisksCostsNoSoundPost() {
-    assertPasses("open/short-volumes");
-  }
-
-  @Test
-  @Cores(2)
   @KnownBug(value = "D2583", race = true)
-  void aDamagedPostTakesNoNeighboursWithItUnrecorded() {
+  void aDamagedPostTakesNoNeighboursWithIt() {
     assertPasses("open/silent-hole");
-  }
-
-  @Test
-  @Cores(3)
-  @KnownBug(value = "D2584", race = true)
-  void aPowerCutSetsNoSoundStoreAside() {
-    assertPasses("open/power-cut-with-marks");
   }
 
   @Test
@@ -122,6 +108,13 @@ class OpenBugsTest {
   @KnownBug(value = "T2597", race = true)
   void oneRoomsKeysRefuseNoOtherRoomsPosts() {
     assertPasses("open/one-room-takes-all-keys");
+  }
+
+  @Test
+  @Cores(2)
+  @KnownBug(value = "D2151", race = true)
+  void aCrowdThatReadsAHugeMessageEndsNoStream() {
+    assertPasses("open/history-crowd");
   }
 
   @Test
