@@ -23,7 +23,7 @@ import java.util.function.Supplier;
 
 /**
  * Exchanges clocks and limits with all other nodes, so that no record is deleted on one node's
- * word. See {@link AgreedTime}, {@link AgreedLimits} and {@link Confirmations}. It is silent until
+ * word. See {@link AgreedTime}, {@link AgreedLimits} and {@link CutoffRounds}. It is silent until
  * the cluster uses logs.
  */
 public final class RetentionTerms {
@@ -44,7 +44,7 @@ public final class RetentionTerms {
   private final Set<NodeId> peers = new LinkedHashSet<>();
   private final OwnLimits own = new OwnLimits();
   private volatile List<Cutoff.Rule> rules = List.of();
-  private final Confirmations confirmations = new Confirmations();
+  private final CutoffRounds rounds = new CutoffRounds();
   private volatile Cutoff confirmed = Cutoff.NOTHING;
   private volatile long currentUntil;
   private long confirmedAt;
@@ -96,7 +96,7 @@ public final class RetentionTerms {
     }
     long began = host.nanoTime();
     WhatTime question = nextQuestion();
-    confirmations.begin(
+    rounds.begin(
         noted,
         question.askedAt(),
         isConfirmed -> {
@@ -106,7 +106,7 @@ public final class RetentionTerms {
           then.accept(isConfirmed);
         });
     peers.forEach(peer -> host.send(peer, Lane.LIVE, question));
-    host.schedule(LogTiming.QUESTION, () -> confirmations.giveUpThrough(question.askedAt()));
+    host.schedule(LogTiming.QUESTION, () -> rounds.giveUpThrough(question.askedAt()));
   }
 
   private WhatTime nextQuestion() {
@@ -157,7 +157,7 @@ public final class RetentionTerms {
     members.removeAll(view.declared());
     time.onMembers(members);
     limits.onView(view, members);
-    confirmations.onView(viewNumber, members);
+    rounds.onView(viewNumber, members);
     if (own.onRecord(limits::recorded) || isFirst) {
       announceOwn();
     }
@@ -193,7 +193,7 @@ public final class RetentionTerms {
 
   public void onTime(NodeId from, Time answer) {
     time.onTime(from.name(), answer);
-    confirmations.onTime(from.name(), answer, rules);
+    rounds.onTime(from.name(), answer, rules);
   }
 
   private void look(int looksLeft) {

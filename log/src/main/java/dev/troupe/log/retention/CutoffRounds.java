@@ -16,7 +16,7 @@ import java.util.function.Predicate;
  * was asked after it was noted, none of them with a newer view, and its rules are still this
  * node's. So no limit was raised before its time in a view that most members had.
  */
-final class Confirmations {
+final class CutoffRounds {
   private record Round(Cutoff noted, long askedAt, Set<String> heard, Consumer<Boolean> then) {}
 
   /** Bounded by {@link #giveUpThrough}. */
