@@ -13,7 +13,8 @@ import java.util.Map;
  *
  * <p><b>Invariant:</b> silence lowers no limit. A node's limit ends when the node says so, is
  * drained or is declared down. That of a removed node also ends once it is the members' own to
- * decide: when each of them asks for as much, or when they have all come down to one limit.
+ * decide: when each of them asks for as much, or when they have all come down to one limit from
+ * lower ones.
  */
 final class AskedLimits {
   private AskedLimits() {}
@@ -76,7 +77,9 @@ final class AskedLimits {
             Math.max(largestBefore, view.logs().limitsOf(member).getOrDefault(limit, 0L));
       }
     }
-    boolean isLoweredByAll = now.getMin() == now.getMax() && now.getMax() < largestBefore;
+    // One that had asked for as much only gives up its own, and the others have decided nothing.
+    boolean isLoweredByAll =
+        now.getMin() == now.getMax() && now.getMax() < largestBefore && largestBefore < ofRemoved;
     boolean isAskedByAll = now.getCount() == next.members().size() && now.getMin() >= ofRemoved;
     return !isAskedByAll && !isLoweredByAll;
   }

@@ -47,6 +47,12 @@ class AskedLimitsTest {
     assertThat(stands(Map.of("a", 10L, "b", 20L), Map.of("a", 10L, "b", 10L))).isFalse();
   }
 
+  /** S2405. */
+  @Test
+  void butNotWhenOneThatAskedForAsMuchGoesBackToTheOthers() {
+    assertThat(stands(Map.of("a", 10L, "b", OF_THE_REMOVED), Map.of("a", 10L, "b", 10L))).isTrue();
+  }
+
   private static boolean stands(Map<String, Long> before, Map<String, Long> after) {
     return AskedLimits.stands("age", OF_THE_REMOVED, asking(before), asking(after));
   }
