@@ -127,6 +127,7 @@ and the code that lost is in [experiments/](../experiments/README.md). [Bugs](bu
 - [One record for each user](one-record-for-each-user.md): what replaced the searches for missed stays, its clerks, and the third copy.
 - [Conversations](conversations.md): times, lists that wake no room, read marks, slow checks and push.
 - [Nothing after the answer](nothing-after-the-answer.md): how a removal and an erasure stop what is on its way.
+- [Who may delete](who-may-delete.md): what a majority confirms before a seat deletes, floors that only rise, and hidden messages.
 - [Edits, erasure and retention](edits-and-erasure.md): how a change reaches every copy, and how a room is kept from filling the disks.
 - [Revisions go only to the nodes that hold a user](leases-for-holders.md): the cure of the storm of leases, the pace of joins, and what a join still costs.
 - [Presence on a beat, and the rounds of a join](presence-on-a-beat.md): what shared state costs on thirty machines, and why the set-up waited.

@@ -11,3 +11,5 @@
 **Test.** `RecordsStoriesTest#aCopyThatWasDeletedEarlyIsFetchedAgain` failed before, in each of its four cases.
 
 **Cost.** Once for each start, a home reads the first run of every log, and asks the other homes about each log that has expired records. A log that gets blocks back is read through once. Not measured.
+
+**Undone** by [S2401](S2401-a-withdrawn-text-returns.md), together with its test, since it brought withdrawn texts back. No seat deletes early any more.

@@ -27,6 +27,7 @@ import dev.troupe.state.simulation.StandInsScenario;
 import dev.troupe.state.simulation.StateScenario;
 import dev.troupe.state.simulation.UpgradeScenario;
 import dev.troupe.state.simulation.ZonesScenario;
+import dev.troupe.topics.simulation.ExpiryScenario;
 import dev.troupe.topics.simulation.TopicsScenario;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -76,6 +77,7 @@ final class Scenarios {
     all.put("versions", VersionsScenario::new);
     all.put("topics", TopicsScenario::new);
     all.put("durable-topics", TopicsScenario::durable);
+    all.put("expiry", ExpiryScenario::new);
     return all;
   }
 }
