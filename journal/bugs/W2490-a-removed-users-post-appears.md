@@ -10,4 +10,4 @@
 
 **Cost.** A post has about 25 bytes more between nodes, and its session and its room read the clock. A post that is late, slowly checked or the first to wake its room costs a read of one record. A removal takes one more round trip. If the room does not answer, it waits 1.5 s more when the room is out of reach, and 6.5 s at most when it is only slow.
 
-**What remains.** A room that is out of reach may have given a post its place before the removal, and its next owner may find it on the disks. That post comes before all that follow the answer. A signal or a deletion that is on its way is not looked at again.
+**What remains.** A room that is out of reach may have given a post its place before the removal, and its next owner may find it on the disks. That post comes before all that follow the answer. A room also counts as out of reach if it is slow for a second while any node has lately fallen silent. A post that is in a stalled link through a leave, a removal and a new join still appears. A signal or a deletion that is on its way is not looked at again.

@@ -12,8 +12,11 @@ import dev.troupe.tidewire.chat.Erasure;
 import dev.troupe.tidewire.chat.ErasureProgress;
 import dev.troupe.tidewire.chat.Erasures;
 import dev.troupe.tidewire.chat.Hooks;
+import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.chat.Request;
 import dev.troupe.tidewire.chat.Ruling;
+import dev.troupe.tidewire.chat.room.Standing;
 import dev.troupe.topics.Position;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -94,6 +97,37 @@ class OnItsWayTest {
     CHECKS.getOrDefault("farewell", new CompletableFuture<>()).complete(Ruling.ALLOWED);
 
     await().atMost(PATIENCE).until(() -> texts("farewell").equals(List.of("slow")));
+  }
+
+  @Test
+  void norDoesALeaveAndAnotherJoin() {
+    Talker joe = servers.signIn(0, "joe", "return");
+    long id = postSlowly(joe, "return");
+    assertThat(type(joe.ask("leave", "return"))).isEqualTo("done");
+    assertThat(type(joe.ask("join", "return"))).isEqualTo("done");
+    assertThat(type(joe.answerTo(id))).isEqualTo("unconfirmed");
+
+    assertThat(afterTheCheck("return", "joe")).containsExactly("slow");
+  }
+
+  /** The edit's standing is old, so its room must read the record for it. */
+  @Test
+  void anEditWaitsForNoPostsCheckSoThatItUndoesNoLaterOne() {
+    Talker kim = servers.signIn(0, "kim", "edited");
+    long number = kim.say("edited", "draft");
+    postSlowly(kim, "edited");
+    var parts = servers.server(0).chat().parts();
+    var old =
+        new Standing(
+            "kim",
+            parts.memberships().read("kim").join().asBase(),
+            chat.nanoTime() - PATIENCE.toNanos());
+    var edit = new Request.Edit(0, "edited", number, "final", null, "k", null);
+
+    var answer = parts.corrections().prepare("kim", edit, 0).join().take(old).join();
+
+    assertThat(answer).isInstanceOf(Notice.Accepted.class);
+    assertThat(afterTheCheck("edited", "kim")).containsExactly("final", "slow");
   }
 
   /** W2490. */

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a new text may enter a room, and keeps those that must wait. It runs inside the
- * room. All are checked at once, and each user's are settled in the order in which they came.
+ * room. All are checked at once, and each user's posts are settled in the order in which they came.
+ * So are its edits, which wait for no post.
  *
  * <p>Invariant: a member's text enters only by a finding that its {@link Standing} holds, which is
  * younger than {@link ChatTiming#STANDING_LASTS}, than this run of the room, and than the last
@@ -47,6 +48,12 @@ final class Doorway {
   private record Waiting(
       Room.Text request, long madeAt, long cameAt, CompletableFuture<Ruling> ruling) {}
 
+  private record Lane(String user, boolean isOfPosts) {
+    static Lane of(Room.Text request) {
+      return new Lane(request.user(), request instanceof Room.Publish);
+    }
+  }
+
   private static final class Line {
     final Deque<Waiting> waiting = new ArrayDeque<>(1);
 
@@ -69,7 +76,7 @@ final class Doorway {
   private final BiConsumer<Room.Text, Ticket> enter;
 
   // Most rooms never have either.
-  private @Nullable Map<String, Line> lines;
+  private @Nullable Map<Lane, Line> lines;
   private @Nullable Map<String, Long> doubtedAt;
 
   /** {@code startedAt} is when this run of the room began. */
@@ -94,7 +101,7 @@ final class Doorway {
       topic.turnAway(request.ticket());
     } else if (isClosed(request, madeAt)) {
       topic.reject(request.ticket(), FORBIDDEN);
-    } else if (!needsRuling && !followsAPost(request) && isVouchedFor(request, madeAt, now)) {
+    } else if (!needsRuling && !followsAnother(request) && isVouchedFor(request, madeAt, now)) {
       enter.accept(request, request.ticket());
     } else if (!topic.answerIfRetry(request.ticket())) {
       enqueue(request, madeAt, now, needsRuling);
@@ -107,7 +114,8 @@ final class Doorway {
     doubtedAt = doubtedAt != null ? doubtedAt : new HashMap<>();
     doubtedAt.values().removeIf(at -> now - at > STANDING_LASTS);
     doubtedAt.put(user, now);
-    refuseAllOf(user, Rejections.UNAVAILABLE);
+    refuseAllOf(new Lane(user, true), Rejections.UNAVAILABLE);
+    refuseAllOf(new Lane(user, false), Rejections.UNAVAILABLE);
   }
 
   /** Refuses all that wait, for good. */
@@ -117,8 +125,8 @@ final class Doorway {
     }
   }
 
-  private void refuseAllOf(String user, String why) {
-    if (lines != null && lines.remove(user) instanceof Line line) {
+  private void refuseAllOf(Lane lane, String why) {
+    if (lines != null && lines.remove(lane) instanceof Line line) {
       while (line.waiting.poll() instanceof Waiting each) {
         topic.reject(each.request().ticket(), why);
       }
@@ -128,7 +136,8 @@ final class Doorway {
   private void enqueue(Room.Text request, long madeAt, long now, boolean needsRuling) {
     Post post = request.post();
     Moderator moderator = parts.moderator();
-    Line line = lineOf(request.user()) instanceof Line earlier ? earlier : new Line();
+    Lane lane = Lane.of(request);
+    Line line = lineOf(lane) instanceof Line earlier ? earlier : new Line();
     if (line.waiting.size() >= MOST_OF_A_USER || !moderator.letsWait(post)) {
       topic.turnAway(request.ticket());
       return;
@@ -139,19 +148,19 @@ final class Doorway {
     line.waiting.add(new Waiting(request, madeAt, now, ruling));
     if (line.waiting.size() == 1) {
       lines = lines != null ? lines : HashMap.newHashMap(1);
-      lines.put(request.user(), line);
-      settle(request.user(), line);
+      lines.put(lane, line);
+      settle(lane, line);
     }
     var _ = line.ready.whenComplete((_, _) -> moderator.onLeft(post)); // Also after a kill.
   }
 
-  private void settle(String user, Line line) {
+  private void settle(Lane lane, Line line) {
     while (line.waiting.peek()
         instanceof Waiting(var request, long madeAt, long cameAt, var ruling)) {
       long now = parts.node().nanoTime();
       Ticket ticket = topic.afterHolding(request.ticket(), Duration.ofNanos(now - cameAt));
       if (!ruling.isDone()) {
-        self.onComplete(ruling, _ -> settle(user, line), _ -> settle(user, line));
+        self.onComplete(ruling, _ -> settle(lane, line), _ -> settle(lane, line));
         return;
       } else if (isClosed(request, madeAt)) {
         topic.reject(ticket, FORBIDDEN);
@@ -169,7 +178,7 @@ final class Doorway {
           topic.reject(ticket, Rejections.UNAVAILABLE); // Its session answers the retry.
         }
       } else if (line.reads++ < MOST_READS) {
-        read(user, line, now);
+        read(lane, line, now);
         return;
       } else {
         topic.reject(ticket, Rejections.UNAVAILABLE);
@@ -177,22 +186,22 @@ final class Doorway {
       line.waiting.remove();
       line.reads = 0;
     }
-    requireNonNull(lines).remove(user, line);
+    requireNonNull(lines).remove(lane, line);
   }
 
-  private void read(String user, Line line, long now) {
-    CompletableFuture<Stays> read = parts.records().apply(user);
+  private void read(Lane lane, Line line, long now) {
+    CompletableFuture<Stays> read = parts.records().apply(lane.user());
     line.ready = CompletableFuture.allOf(line.ready, read);
     self.onComplete(
         read,
         stays -> {
           line.stays = stays;
           line.readAt = now;
-          settle(user, line);
+          settle(lane, line);
         },
         _ -> {
-          if (lineOf(user) == line) {
-            refuseAllOf(user, Rejections.UNAVAILABLE);
+          if (lineOf(lane) == line) {
+            refuseAllOf(lane, Rejections.UNAVAILABLE);
           }
         });
   }
@@ -217,15 +226,15 @@ final class Doorway {
         && !(doubtedAt != null && doubtedAt.get(user) instanceof Long at && at - foundAt > 0);
   }
 
-  private boolean followsAPost(Room.Text request) {
-    return request instanceof Room.Publish && lineOf(request.user()) != null;
+  private boolean followsAnother(Room.Text request) {
+    return lines != null && lineOf(Lane.of(request)) != null;
   }
 
   private boolean isClosed(Room.Text request, long madeAt) {
     return parts.closures().isClosedSince(request.user(), madeAt);
   }
 
-  private @Nullable Line lineOf(String user) {
-    return lines == null ? null : lines.get(user);
+  private @Nullable Line lineOf(Lane lane) {
+    return lines == null ? null : lines.get(lane);
   }
 }

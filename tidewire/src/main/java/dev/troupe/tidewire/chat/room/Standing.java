@@ -16,19 +16,17 @@ public record Standing(String user, Version version, long foundAt) {
   }
 
   /**
-   * Whether the request may still be carried out: its stay goes on, or nothing has happened but the
-   * user's own leave, which overtakes no post.
+   * Whether the request may still be carried out, since no removal has followed it. The user's own
+   * leave overtakes no post.
    */
   boolean holdsIn(Stays stays, String room) {
     if (stays.era() != version.era() || stays.forgotten() > version.number()) {
       return false;
     }
-    long ended =
-        stays.ended().stream()
-            .filter(it -> it.ended() > version.number() && it.room().equals(room))
-            .count();
-    return stays.open().containsKey(room)
-        ? ended == 0
-        : ended == 1 && stays.leaves().stream().anyMatch(it -> it.room().equals(room));
+    return stays.ended().stream()
+            .noneMatch(
+                it -> it.isRemoval() && it.ended() > version.number() && it.room().equals(room))
+        && (stays.open().containsKey(room)
+            || stays.leaves().stream().anyMatch(it -> it.room().equals(room)));
   }
 }
