@@ -98,9 +98,13 @@ public final class Change {
         && copy.era() == done.era()
         && copy.version() >= done.version()
         && !session.following.owes(room)
-        && (isJoin ? session.reader.isLive(room) : !session.reader.contains(room))) {
+        && (isJoin ? isLive() : !session.reader.contains(room))) {
       answer(new Done(tag));
     }
+  }
+
+  private boolean isLive() {
+    return session.reader.isLive(room) && session.client.mayBeLive();
   }
 
   void expire() throws Exception {

@@ -194,6 +194,7 @@ public final class Session extends Trust
         chat.signIns().onSignedIn();
         if (client.onCaughtUp(phase)) {
           following.repeatLive();
+          reviewChanges();
         }
       }
       case Local.Stranded _ -> client.onStranded();

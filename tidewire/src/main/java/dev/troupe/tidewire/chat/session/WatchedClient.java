@@ -158,6 +158,11 @@ final class WatchedClient extends AtomicInteger implements Client {
     return wasSignedIn;
   }
 
+  /** If not, none of its rooms is live, whatever the reader says. */
+  boolean mayBeLive() {
+    return livePhase == chat.guard().phase();
+  }
+
   /** Returns whether rooms may only now be called live. */
   boolean onCaughtUp(int phase) {
     boolean isNews = phase == chat.guard().phase() && phase != livePhase;
@@ -169,7 +174,7 @@ final class WatchedClient extends AtomicInteger implements Client {
   @Override
   public void onEvent(Event<Post> event) throws Exception {
     pass(event);
-    if (event instanceof Event.Live && livePhase != chat.guard().phase()) {
+    if (event instanceof Event.Live && !mayBeLive()) {
       pass(new Event.Suspended<>(event.topic(), LAPSED.reason()));
     }
   }
