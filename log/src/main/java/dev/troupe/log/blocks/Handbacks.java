@@ -8,11 +8,13 @@ import dev.troupe.log.time.Transfers;
 import dev.troupe.process.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -40,6 +42,7 @@ final class Handbacks {
   private int running;
   private boolean isRoundDue;
   private volatile int shardsLeft;
+  private volatile boolean isWidening;
 
   Handbacks(Host<?> host, LogSeats seats, StorePipeline store, Questions questions) {
     this.host = host;
@@ -52,6 +55,11 @@ final class Handbacks {
   /** Thread-safe. */
   int shardsLeft() {
     return shardsLeft;
+  }
+
+  /** Whether homes that are back have yet to get commits that lie in too few zones. Thread-safe. */
+  boolean isWidening() {
+    return isWidening;
   }
 
   void add(int shard, Bytes name) {
@@ -97,6 +105,7 @@ final class Handbacks {
       makeDue(shard);
     }
     startMore();
+    isWidening = shards.values().stream().anyMatch(it -> !it.narrow.isEmpty());
     isRoundDue = false;
     beginRoundLater();
   }
@@ -109,6 +118,7 @@ final class Handbacks {
       if (!isSpare || (shard.now.isEmpty() && shard.later.isEmpty())) {
         shards.remove(shard.number);
         shardsLeft = shards.size();
+        isWidening &= !shards.isEmpty();
       } else {
         noteAbsentHomes(shard);
         if (!shard.lastOffers.isEmpty()) {
@@ -133,6 +143,25 @@ final class Handbacks {
       shard.lastOffers.addAll(shard.later);
     }
     shard.absent = absent;
+    noteNarrowCommits(shard);
+  }
+
+  private void noteNarrowCommits(Shard shard) {
+    if (!shard.absent.isEmpty()) {
+      Roster roster = seats.roster(shard.number);
+      int present = 0;
+      for (int position = 0; position < roster.counted(); position++) {
+        present |= questions.reaches(roster.seats().get(position).node()) ? 1 << position : 0;
+      }
+      shard.wasNarrow |=
+          roster.spreadOf(present) < roster.spreadOf((1 << roster.homes().size()) - 1);
+      shard.narrow.clear();
+    } else if (shard.wasNarrow) {
+      shard.narrow.addAll(shard.now);
+      shard.narrow.addAll(shard.later);
+      shard.wasNarrow = false;
+      isWidening = true;
+    }
   }
 
   private void start(Shard shard, NavigableSet<Bytes> from) {
@@ -152,6 +181,13 @@ final class Handbacks {
             shard.later.addAll(unfinished);
           }
           if (isHeard) {
+            page.stream()
+                .filter(
+                    it ->
+                        shard.narrow.contains(it)
+                            && !untold.contains(it)
+                            && !unfinished.contains(it))
+                .forEach(shard.narrow::remove);
             due.add(shard);
           }
           startMore();
@@ -169,6 +205,10 @@ final class Handbacks {
     /** They are among the others too. */
     final NavigableSet<Bytes> lastOffers = new TreeSet<>();
 
+    /** Those that it had when the homes came back whose absence had made commits narrow. */
+    final Set<Bytes> narrow = new HashSet<>();
+
+    boolean wasNarrow;
     List<Roster.Seat> absent = List.of();
     boolean isRunning;
 

@@ -12,7 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 
-/** Tells the third seat of a group of three that this node has committed without it. */
+/**
+ * Tells a seat that this node has committed without it, on only two disks or in too few zones. It
+ * keeps trying while the seat is out of reach.
+ */
 final class MissingCopies {
   private final Host<LogMessage> host;
   private final IntFunction<Roster> rosters;

@@ -92,7 +92,7 @@ final class OverdueCopies {
     return byName.size();
   }
 
-  /** How many of its names have a commit that is on only two disks. */
+  /** How many of its names have a commit that is on only two disks, or in too few zones. */
   int thirdCopies() {
     return thirdCopies;
   }

@@ -8,7 +8,7 @@ import java.util.List;
  * @param saves those of its processes that have been acknowledged
  * @param failures the names that it has given up, as their logs could not be opened or written
  * @param seatsMerging its seats that do not vote yet, or still fetch blocks, and one more while it
- *     owes a slow seat the third copy of a commit
+ *     owes another seat a copy without which a commit is on too few disks or in too few zones
  * @param shardsOutOfReach its shards that have acknowledged records which no seat in reach has
  * @param awaited the nodes without which some of its seats cannot merge, or fetch such records
  * @param diskFull whether it wants no more records

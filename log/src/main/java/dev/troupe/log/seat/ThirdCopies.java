@@ -1,17 +1,27 @@
 package dev.troupe.log.seat;
 
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.Roster;
+import dev.troupe.cluster.view.View;
 import dev.troupe.log.time.LogTiming;
+import dev.troupe.process.NodeId;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Has a seat merge again when it may lack a commit that is on only two disks. It votes meanwhile.
+ * Has a seat merge again when it may lack a commit that is on only two disks, or in too few zones.
+ * It votes meanwhile.
  *
  * <p><b>Invariant:</b> the holder tells it of each such commit, unless their stream ends or the
- * holder is gone. So it also merges when a stream begins, and when a member has gone.
+ * holder is gone. So a seat of a small group also merges when a stream begins, and when a member
+ * has gone. In a larger group commits are narrow only while several nodes are away, so a home does
+ * that only if it was cut off from the majority, and a member has gone before they have met again.
  */
 public final class ThirdCopies {
   /**
@@ -24,6 +34,12 @@ public final class ThirdCopies {
   private final Host<?> host;
   private final Merges merges;
   private final Runnable onProgress;
+  private final Set<NodeId> inReach = new HashSet<>();
+
+  /** The members that may not have told it yet what it has missed while it was cut off. */
+  private final Set<NodeId> unheard = new HashSet<>();
+
+  private Set<NodeId> members = Set.of();
   private boolean isDue;
   private boolean hasMissedMore;
 
@@ -32,14 +48,45 @@ public final class ThirdCopies {
     this.host = host;
     this.merges = merges;
     this.onProgress = onProgress;
+    inReach.add(host.self().id());
   }
 
-  public void doubtAll() {
-    doubt(IntStream.range(0, merges.seats.shards()).boxed().toList());
+  public void onPeerUp(NodeId peer) {
+    inReach.add(peer);
+    doubtSmallGroups();
+    if (unheard.contains(peer)) {
+      host.schedule(LULL, () -> unheard.removeIf(it -> it.equals(peer) && inReach.contains(it)));
+    }
   }
 
-  public void doubt(List<Integer> shards) {
-    List<Integer> doubted = shards.stream().filter(this::mayBeLeftOut).toList();
+  public void onPeerDown(NodeId peer) {
+    inReach.remove(peer);
+    if (2 * inReach.size() <= members.size()) {
+      members.stream().filter(it -> !inReach.contains(it)).forEach(unheard::add);
+    }
+  }
+
+  /** The seats must know of it already. */
+  public void onView(View view) {
+    members = view.members().values().stream().map(Member::id).collect(Collectors.toSet());
+    if (unheard.retainAll(members)) {
+      doubtWhere(merges.seats::isHome);
+    }
+  }
+
+  public void doubtSmallGroups() {
+    doubtWhere(this::mayBeLeftOut);
+  }
+
+  /** A holder's word. */
+  public void onMissed(List<Integer> shards) {
+    doubtWhere(Set.copyOf(shards)::contains);
+  }
+
+  private void doubtWhere(IntPredicate isDoubted) {
+    LogSeats seats = merges.seats;
+    List<Integer> doubted =
+        IntStream.range(0, seats.shards()).filter(seats::sitsIn).filter(isDoubted).boxed().toList();
     if (!doubted.isEmpty()) {
       doubted.forEach(merges.seats::doubt);
       hasMissedMore = isDue;
@@ -52,9 +99,6 @@ public final class ThirdCopies {
   }
 
   private boolean mayBeLeftOut(int shard) {
-    if (shard >= merges.seats.shards() || !merges.seats.sitsIn(shard)) {
-      return false;
-    }
     Roster roster = merges.seats.roster(shard);
     return roster.quorum() < roster.homes().size();
   }

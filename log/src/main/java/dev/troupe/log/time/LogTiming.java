@@ -25,7 +25,7 @@ public final class LogTiming {
    */
   public static final Duration SOONEST_STALL = Duration.ofMillis(500);
 
-  /** It has this long at the most. */
+  /** It has this long at the most. So long a commit waits for a paused seat to be spread widely. */
   public static final Duration LATEST_STALL = Duration.ofSeconds(3);
 
   /** While the quorum itself is behind, a third seat that is no further behind keeps its pace. */

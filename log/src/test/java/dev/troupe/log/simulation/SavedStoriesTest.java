@@ -104,6 +104,46 @@ class SavedStoriesTest {
     assertThat(add(0, "ada", 0)).isEqualTo(new Outcome.Replied<>(100L));
   }
 
+  /** D2663. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void savesMadeWhileAZoneWasCutOffAreOnAllHomesOnceAllIsWell(boolean doesAHolderCrash) {
+    start(5);
+    List<String> ids = IntStream.range(0, 30).mapToObj(it -> "c" + it).toList();
+    ids.forEach(id -> add(0, id, 1));
+    List<Machine> zone = List.of(cluster.machine(1), cluster.machine(4));
+    var cut =
+        simulation
+            .network()
+            .cut(
+                List.of(zone, List.of(cluster.machine(0), cluster.machine(2), cluster.machine(3))));
+    simulation.runFor(ofSeconds(20));
+    ids.forEach(id -> assertThat(add(0, id, 1)).isEqualTo(new Outcome.Replied<>(2L)));
+
+    if (doesAHolderCrash) {
+      List.of(0, 2, 3).forEach(node -> cluster.machine(node).crash());
+      List.of(0, 2, 3).forEach(node -> cluster.machine(node).start());
+    }
+    cut.heal();
+    simulation.runUntil(ofSeconds(20), () -> zone.stream().anyMatch(this::isBehind));
+    cluster.awaitReady();
+    simulation.runUntil(
+        ofSeconds(30), () -> simulation.machines().stream().noneMatch(this::isBehind));
+
+    for (String id : ids) {
+      List<Bytes> states =
+          seats(id).stream()
+              .map(it -> LogDisk.of(it).entry("counter/" + id, view(0).groups().size()))
+              .map(it -> it.head().state())
+              .toList();
+      assertThat(states.subList(0, Group.HOMES)).as(id).containsOnly(states.getFirst());
+    }
+  }
+
+  private boolean isBehind(Machine machine) {
+    return machine.node().part(LogService.class).status().seatsMerging() > 0;
+  }
+
   /** D2563. */
   @ParameterizedTest
   @ValueSource(ints = {100, REMINDS_AT + 10})

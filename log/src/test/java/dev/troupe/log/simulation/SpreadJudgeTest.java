@@ -10,6 +10,7 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
 import dev.troupe.log.runtime.HeldLog;
+import dev.troupe.log.runtime.LogService;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -63,11 +65,8 @@ class SpreadJudgeTest extends RecordsStories {
   /** No two of them have failed, since the others are no quicker. */
   @Test
   void alsoWhenAllDisksPauseAndGoOnOneByOne() {
-    cluster = new SimulatedCluster(simulation, SHARDS, ofSeconds(10), this::declare);
-    start(9);
+    List<HeldLog> logs = openOnNine();
     Machine holder = cluster.machine(0);
-    List<HeldLog> logs =
-        openAll(holder, IntStream.range(0, ROOMS).mapToObj(it -> "r" + it).toList());
     onAcknowledged = (id, last) -> judge(holder, "room/" + id, last);
 
     IntStream.range(0, 9).forEach(it -> cluster.machine(it).hangDisk(ofMillis(1_000 + 50 * it)));
@@ -76,6 +75,71 @@ class SpreadJudgeTest extends RecordsStories {
 
     assertThat(judged).isEqualTo(ROOMS);
     assertThat(narrow).isEmpty();
+  }
+
+  /** D2664. The second pair shares its zone with a node that goes on answering. */
+  @ParameterizedTest
+  @CsvSource({"1, 2", "1, 4"})
+  void andWhenTwoNodesPauseForTwoSeconds(int one, int other) {
+    List<HeldLog> logs = openOnNine();
+    onAcknowledged = (id, last) -> judge(cluster.machine(0), "room/" + id, last);
+
+    cluster.machine(one).node().pause(ofSeconds(2));
+    cluster.machine(other).node().pause(ofSeconds(2));
+    for (int round = 0; round < 40; round++) {
+      logs.forEach(SpreadJudgeTest::append);
+      simulation.runFor(ofMillis(100));
+    }
+
+    assertThat(logs).allMatch(it -> it.tip().last() == START + 40);
+    assertThat(narrow).isEmpty();
+  }
+
+  /** D2664. */
+  @Test
+  void butCommitsDoNotWaitSoLongForAZoneThatFallsSilent() {
+    List<HeldLog> logs = openOnNine();
+
+    simulation.machines().stream()
+        .filter(it -> it.zone().equals(cluster.machine(1).zone()))
+        .forEach(it -> it.node().pause(ofSeconds(10)));
+    logs.forEach(SpreadJudgeTest::append);
+    simulation.runFor(ofSeconds(1));
+
+    assertThat(logs).allMatch(it -> it.tip().last() == START + 1);
+  }
+
+  /** D2663. */
+  @Test
+  void postsFromWhileAZoneWasCutOffAreSpreadBeforeAllIsWell() {
+    List<HeldLog> logs = openOnNine();
+    Machine holder = cluster.machine(0);
+    List<Machine> zone = List.of(cluster.machine(1), cluster.machine(4), cluster.machine(7));
+    var cut = simulation.network().isolate(zone.toArray(Machine[]::new));
+    simulation.runFor(ofSeconds(4));
+    logs.forEach(SpreadJudgeTest::append);
+    simulation.runFor(ofSeconds(2));
+    assertThat(logs).allMatch(it -> it.tip().last() == START + 1);
+
+    zone.forEach(it -> it.hangDisk(ofSeconds(8)));
+    cut.heal();
+    simulation.runFor(ofSeconds(6));
+    assertThat(isAllWell()).isFalse();
+    simulation.runUntil(ofSeconds(30), this::isAllWell);
+
+    IntStream.range(0, ROOMS).forEach(it -> judge(holder, "room/r" + it, START + 1));
+    assertThat(narrow).isEmpty();
+  }
+
+  private boolean isAllWell() {
+    return simulation.machines().stream()
+        .allMatch(it -> it.node().part(LogService.class).status().seatsMerging() == 0);
+  }
+
+  private List<HeldLog> openOnNine() {
+    cluster = new SimulatedCluster(simulation, SHARDS, ofSeconds(10), this::declare);
+    start(9);
+    return openAll(cluster.machine(0), IntStream.range(0, ROOMS).mapToObj(it -> "r" + it).toList());
   }
 
   private static void append(HeldLog log) {

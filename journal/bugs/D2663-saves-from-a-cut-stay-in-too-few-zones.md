@@ -1,0 +1,17 @@
+# D2663. Saves from a short cut stay in too few zones
+
+**Found by** a model's test of cuts and lost disks on real nodes.
+
+**How it showed.** Sixty saves were confirmed while a zone was cut off. Forty seconds after it was back, `status` was well. Another zone and one node then lost their disks, and all sixty were gone.
+
+**Cause.** Spares hand back only heads with a chain. A home that is merely cut off does not merge, so a save waited for its next save or the hourly sweep. And `status` counted nothing that was still narrow.
+
+**Fix.** A holder treats a narrow commit as it does one on only two disks. It counts the copies that it owes, and tells each home that has missed a save, as soon as that is in reach. The home then merges the shard, and is not well until it has. In case the holder dies first, a home that was cut off from the majority merges all its shards if a member has gone before they meet again. A spare is not well until the homes have the posts that it took while their zone was away.
+
+**Test.** `SavedStoriesTest#savesMadeWhileAZoneWasCutOffAreOnAllHomesOnceAllIsWell`, `SpreadJudgeTest#postsFromWhileAZoneWasCutOffAreSpreadBeforeAllIsWell`, and the case `saves-stay-narrow`.
+
+**Cost.** After a cut, the returning homes merge the shards that had saves, four at a time. No message changes, but a home of 0.1.0 ignores the word.
+
+**What lost.** To have homes merge for posts too lost posts in `PassedOverStoriesTest`: merges go ahead of repairs, and starved the shard that had lost a seat. To hand back every head would cost each write of a record, which goes to all five seats, and 0.1.0 fails on an offer without a chain.
+
+**What is left.** A save stays narrow until the sweep if two seats hang or decline with their streams intact, and its holder dies before they have recovered. `status` does not count narrow posts that a home has declined. It may be well for up to a second between a zone's return and the spares' next round.
