@@ -14,4 +14,4 @@
 
 **What lost.** To record the loss in the view would stop the shard and begin new epochs, though no head is in doubt.
 
-**What is left.** Each node keeps its own list, of 100 gaps at most, and logs the rest. And a run of about 32 kB has one checksum, so the post's neighbours still go with it. A checksum for each block, at the end of the run's extent, was built, and kept all but the damaged post in the case `silent-hole`. It changes the layout of volumes, so it has to wait for a new folder format. CRC32C could locate one changed bit without that, but would also "mend" about one in 10,000 larger faults into a wrong text.
+**What is left.** Each node keeps its own list, of 100 gaps at most, and logs the rest. And a run of about 32 kB has one checksum, so the post's neighbours still go with it. A checksum for each block, at the end of the run's extent, [was built](../../experiments/block-sums), and kept all but the damaged post in the case `silent-hole`. It changes the layout of volumes, so it has to wait for a new folder format. CRC32C could locate one changed bit without that, but would also "mend" about one in 10,000 larger faults into a wrong text.
