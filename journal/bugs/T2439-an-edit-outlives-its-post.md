@@ -4,7 +4,7 @@
 
 **Cause.** The notice has its own copy of the text, and its own age.
 
-**Fix.** The notice also holds its own empty form, as a replacement for offset 0, which no seat of any version applies. The layout is that of 0.1.0, so this waits for no version. A read that meets it asks whether its post is still kept, and shows the empty form if not. The owner keeps no notice in memory. Exports and erasures still see the text: the one must deliver the edit, and the other must wipe it.
+**Fix.** The notice also holds its own empty form, as a replacement for offset 0, which no seat of any version applies. The layout is that of 0.1.0, so this waits for no version. `EncodingsTest` does not vouch for that: it takes any change of `Amendment` for a new layout, and the constant stands in `CarriedCopies`. The grounds are that `Amender` of 0.1.0 applies only offsets above its cut, and one run in which nodes of 0.1.0 read, edited and withdrew such messages. A read that meets it asks whether its post is still kept, and shows the empty form if not. The owner keeps no notice in memory. Exports and erasures still see the text: the one must deliver the edit, and the other must wipe it.
 
 **Test.** `RevisionsTest#anEditEndsWithItsMessageButCanStillBeWiped`.
 

@@ -243,6 +243,17 @@ class CommandsTest {
     nodes.forEach(node -> node.machine().kill());
     nodes.forEach(node -> node.restart(Disk.OLD));
     nodes.forEach(RealNode::awaitReady);
+    // Without the steps of a restore, old folders that are noticed count as lost disks.
+    eventually(
+        () ->
+            operator
+                .run("status", "--json")
+                .json()
+                .path("problems")
+                .valueStream()
+                .allMatch(problem -> problem.asString().contains("shards are stopped")));
+    assertThat(get("stock")).contains("fig = 42");
+    operator.run("recover", "--yes").succeeded();
     eventually(() -> operator.run("status").status() == 0);
     assertThat(get("stock")).contains("fig = 42");
     assertThat(operator.run("page").succeeded()).matches("http://127.0.0.1:\\d+/#\\w{64}\n");
