@@ -11,3 +11,5 @@
 **Cost.** None. A member who has left and joined again now sees its old mark in the list too.
 
 **Test.** `ConversationsTest#aListShowsAMarkFromBeforeTheJoinAndCountsFromTheJoin`.
+
+**A judge was wrong.** The chat's checker counted `unread` from any mark that a row shows, although the protocol counts what follows both the mark and the join. No row had shown an earlier mark before, so it now failed 254 times in one run. It takes the join for the start unless the marked post surely follows that, and is otherwise unchanged. It is kept as `verify/chat-checker`.
