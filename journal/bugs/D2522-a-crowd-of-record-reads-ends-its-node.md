@@ -21,3 +21,5 @@
 **Not covered.** The 262,144 calls that may be open cost a few hundred bytes each, whatever the heap. A clerk's passes hold their decoded records until they are committed.
 
 **Tests.** `SmallHeapTest#aCrowdWithinTheLimitsDoesNotEndIt`, `RecordStoreStoriesTest#readersOfOneRecordShareAReadThatBeganAfterTheyAsked` and `ReadMarksTest#aCrowdOfReadersSharesItsCopies`.
+
+**A remainder.** `SmallHeapTest` failed once on crowded cores, with its crowd of commits. Each promise kept the bytes of its last commit, and a slow caller has more of its commits admitted. A promise now keeps only the version.

@@ -185,7 +185,8 @@ final class RecordKind<S> implements RecordStore<S> {
     }
 
     private RecordCommit onCommitted(Head head, long unusedEra, int copies) {
-      base = head.with(head.version().next());
+      // The next commit brings its own state, and this one no longer counts against any bound.
+      base = head.withState(Bytes.EMPTY).with(head.version().next());
       return new RecordCommit(copies >= logContext.copies);
     }
 
