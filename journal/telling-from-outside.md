@@ -43,12 +43,12 @@ A fixed 4 s was too late on a starved node. Telling 2,000 sockets took 0.6 to 1.
 
 A mailbox entry has four bytes more, and a process nine. A frame reads the clock once or twice more, and a delivery writes a few fields that are in the cache.
 
-Each of these ran once, with durable posts, on eight cores of a machine whose other cores were full. The last column also has other fixes of the same day, such as a room's check of its authors, so the figures cannot tell which change costs what. All audits passed, and no node lapsed.
+Each figure is one run, with durable posts, on eight cores of a machine whose other cores were full. The last column also has other fixes of the same day, such as a room's check of its authors, so the figures cannot tell which change costs what. All audits passed, and no node lapsed.
 
 | | Release 0.1.0 | The lapse | And a fresh `Live` | With other fixes |
 | --- | --- | --- | --- | --- |
-| Three nodes, 80,000 messages a second each: cores a node | 1.00 | | | 1.11 |
-| The same: p99, ms | 12 | | | 20 |
+| Three nodes, 80,000 messages a second each: cores a node | 1.00 | | | 1.11, 1.06 |
+| The same: p99, ms | 12 | | | 20, 14 |
 | A death among four nodes of 20,000 users: cores a node | 1.24 | 1.28 | 1.35 | 1.30 |
 | Sessions back, s | 7.4 | 6.1 | 7.0 | 7.8 |
 | Bystanders' worst second, ms | 1,008 | 428 | 864 | 655 |
