@@ -32,6 +32,7 @@ final class CutoffRounds {
 
   /** No earlier question may have that {@code askedAt}. */
   void begin(Cutoff noted, long askedAt, Consumer<Boolean> then) {
+    assert open.isEmpty() || open.getLast().askedAt() < askedAt : "an earlier answer would count";
     open.add(new Round(noted, askedAt, new HashSet<>(), then));
   }
 

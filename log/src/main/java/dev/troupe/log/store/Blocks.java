@@ -362,6 +362,7 @@ public final class Blocks {
     if (!found.isEmpty()) {
       gone = Math.min(gone, found.getFirst().after());
     }
+    assert found.isEmpty() || found.getFirst().last() > slot.floor : "it serves below its floor";
     List<Block> blocks =
         found.stream().map(it -> fetch.keysOnly() ? it.withoutPayloads() : it).toList();
     return new Fetched(blocks, Math.min(gone, through), isOfRoster, Math.min(floor, shared));

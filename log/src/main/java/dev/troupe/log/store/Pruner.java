@@ -103,6 +103,8 @@ final class Pruner {
     if (isBehind && slot.notDueBefore == 0) {
       lookAgainLater(slot, Math.min(slot.oldestMillis, newest.timeMillis()), cutoff);
     }
+    assert floor <= slot.floor : "the floor has fallen";
+    assert slot.floor <= Math.max(slot.top, newest.after()) : "the floor is above the log's end";
     entries.write(slot);
     return isDone;
   }
