@@ -7,6 +7,7 @@ import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** W2461. */
@@ -47,6 +48,28 @@ class BlockingHookTest {
       } finally {
         hooks.verdict.complete(true);
       }
+    }
+  }
+
+  @Test
+  void aBurstOfSignalsJustBeforeACloseIsPassedOnWhole() {
+    var hooks = new SlowForAda();
+    Class<?>[] messages = Chat.MESSAGES.toArray(Class<?>[]::new);
+    try (Node node = Node.builder().unsafeSingleCopy().messages(messages).start()) {
+      var chat =
+          new Chat(node.awaitReady(PATIENCE), new RestartLimit(5, Duration.ofSeconds(10)), hooks);
+      var ada = new Person(chat, "ada", "hall");
+      var bob = new Person(chat, "bob", "hall");
+      bob.send(new Request.Listen(1, "hall"));
+      assertThat(bob.next(Notice.Answer.class)).isEqualTo(new Notice.Done(1));
+
+      IntStream.range(0, 40).forEach(tag -> ada.send(new Request.Signal(tag, "hall", "" + tag)));
+      ada.send(new Request.Close());
+      assertThat(hooks.entered).succeedsWithin(PATIENCE);
+      hooks.verdict.complete(true);
+
+      IntStream.range(0, 40)
+          .forEach(tag -> assertThat(bob.next(Notice.Signalled.class).data()).isEqualTo("" + tag));
     }
   }
 }

@@ -38,6 +38,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -200,13 +201,24 @@ public final class Session extends Trust
       case Local.Stranded _ -> client.onStranded();
       case Local.Dismiss _ -> client.onDismissed();
       case Request.Close _ -> {
-        flushPosts();
-        client.onClose();
-        self.stop();
+        if (signals != null && signals.openChecks() instanceof CompletableFuture<?> checks) {
+          self.onComplete(checks, _ -> close(self));
+        } else {
+          close(self);
+        }
       }
       case SessionMessage.Internal other ->
           throw new IllegalArgumentException("No session accepts " + other.getClass());
     }
+  }
+
+  private void close(Context<SessionMessage> self) throws Exception {
+    if (signals != null) {
+      signals.sendThoseChecked();
+    }
+    flushPosts();
+    client.onClose();
+    self.stop();
   }
 
   private void onUpdate(Update<Post> update) throws Exception {

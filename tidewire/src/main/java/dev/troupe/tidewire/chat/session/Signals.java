@@ -52,8 +52,8 @@ public final class Signals {
   /** One object, so that a node's listeners share each message. */
   private static final Function<Update<Signal>, Heard> HEARD = Heard::new;
 
-  /** Signals that wait for their checks. */
-  private static final int MOST_CHECKING = 16;
+  /** Signals that wait for their checks: more than the burst of frames that a client may send. */
+  private static final int MOST_CHECKING = 256;
 
   private record Check(Request.Signal request, CompletableFuture<Boolean> verdict) {}
 
@@ -106,8 +106,17 @@ public final class Signals {
     }
   }
 
+  /** Completes once the signals so far are checked, which takes 3 s at most. Null if they are. */
+  @Nullable CompletableFuture<?> openChecks() {
+    return checking.isEmpty()
+        ? null
+        : CompletableFuture.allOf(
+                checking.stream().map(Check::verdict).toArray(CompletableFuture[]::new))
+            .handle((_, _) -> true);
+  }
+
   /** In the order in which they came, so that "typing" does not overtake "stopped". */
-  private void sendThoseChecked() throws Exception {
+  void sendThoseChecked() throws Exception {
     while (checking.peek() instanceof Check next && next.verdict().isDone()) {
       checking.remove();
       onChecked(next.request(), next.verdict());
