@@ -765,6 +765,12 @@ Those marked *open* are not, or not wholly, fixed.
 - [T2300](T2300-live-is-told-at-a-late-relays-head.md). `Live` is told at the head of a relay that is late
 
 **Found at or after 0.1.0**
+- [S2400](S2400-a-seat-deletes-by-limits-that-were-raised.md). A seat deletes by limits that were raised while it was away
+- [S2401](S2401-a-withdrawn-text-returns.md). A withdrawn text returns once its withdrawal has expired
+- [S2402](S2402-an-erasure-misses-what-an-absent-seat-keeps.md). An erasure misses what an absent seat keeps
+- [S2403](S2403-own-limits-apply-without-their-guards.md). A topic's own limits delete unexported messages and young keys while a member is unheard
+- [S2404](S2404-a-slower-third-disk-is-given-up.md). A third disk that is a little slower is given up after one burst
+- [S2405](S2405-a-returning-node-ends-anothers-retention.md). A node that returns with a lower limit ends that of another removed node
 - [T2434](T2434-a-clearing-takes-later-messages.md). A clearing deletes what was published after it
 - [T2435](T2435-an-earlier-edit-passes-for-a-deleted-post.md). The place of an earlier edit passes for a deleted post
 - [T2436](T2436-an-older-version-revises-a-newer-message.md). An older version erases a message's new fields, or cannot withdraw it

@@ -37,3 +37,4 @@ A restore from copies of different ages can also leave a hole inside an epoch, w
 **Cost.** One more read for the last page, only under such a limit.
 
 **Still open.** What is left is a known issue, and `RestoredTopicTest#norDoesItWithholdWhatLaterEpochsHave` is marked for it.
+The case `retention/lost-limit` shows it on real nodes.
