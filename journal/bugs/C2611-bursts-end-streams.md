@@ -15,3 +15,5 @@
 **Why it is open.** No fix has been tried. The receiver should grant credit in bytes, and a sender without credit should wait.
 
 **Test.** None.
+
+[D2522](D2522-a-crowd-of-record-reads-ends-its-node.md) bounded the reads of records, and says what it left.

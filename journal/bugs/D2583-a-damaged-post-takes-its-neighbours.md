@@ -6,6 +6,6 @@
 
 **Cause.** A run has one checksum, and is wiped whole.
 
-**Why it is open.** A fix has been built, but it needs a new folder format, and is not applied.
+**Why it is open.** [A fix](../../experiments/block-sums/README.md) has been built, but it needs a new folder format.
 
 **Test.** `OpenBugsTest#aDamagedPostTakesNoNeighboursWithIt` is marked. It runs the case `open/silent-hole` on real nodes.

@@ -780,7 +780,8 @@ Those marked *open* are not, or not wholly, fixed.
 - [W2460](W2460-a-late-node-leaves-its-clients-in-silence.md). A late node leaves its clients with neither posts nor a signal (*open*)
 - [W2461](W2461-a-signals-check-blocks-its-session.md). A user who types gets no posts, if `mayPost` blocks
 - [T2462](T2462-an-erased-post-is-replayed.md). An erased post is replayed to a client that connects after the erasure
-- [W2490](W2490-a-removed-users-post-appears.md). A removed user's post appears after the removal's answer
+- [W2463](W2463-a-join-is-done-during-a-lapse.md). A join is `done` during a lapse, although its room is not live
+- [W2490](W2490-a-removed-users-post-appears.md). A removed user's post appears after the removal's answer (*open*)
 - [W2491](W2491-an-erased-user-keeps-what-was-on-its-way.md). An erased user keeps what was on its way
 - [W2492](W2492-rejoining-members-keep-an-erasure-open.md). Members who join again keep a room's erasure open
 - [W2493](W2493-a-late-step-closes-new-connections.md). A late step of an erasure closes the user's new connections
@@ -826,8 +827,6 @@ Those marked *open* are not, or not wholly, fixed.
 - [W2572](W2572-a-trickling-provider-stops-all-sign-ins.md). One answer of the identity provider that never ends stops all sign-ins
 - [N2573](N2573-a-restarted-node-gets-too-small-a-share.md). A restarted node gets a third of its share
 - [D2574](D2574-the-cache-crashes-on-another-cpu.md). The release's cache can crash a node on another CPU
-- [D2580](D2580-a-pause-makes-a-narrow-commit.md). A short pause makes a commit lie in too few zones (*open*)
-- [D2581](D2581-saves-from-a-cut-stay-narrow.md). Saves from a short cut stay in too few zones (*open*)
 - [D2582](D2582-damage-to-a-table-sets-a-store-aside.md). Damage to the table or the journal sets a whole store aside (*open*)
 - [D2583](D2583-a-damaged-post-takes-its-neighbours.md). A damaged post takes its neighbours with it (*open*)
 - [D2585](D2585-a-withdrawal-on-full-disks.md). A withdrawal on full disks makes its topic unreadable (*open*)
@@ -855,6 +854,9 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2615](D2615-keys-cannot-be-revoked.md). A leaked key cannot be revoked, and two ports have no TLS (*open*)
 - [L2616](L2616-costs-that-outgrow-their-job.md). Some requests cost far more than their answers (*open*)
 - [L2617](L2617-remainders-of-earlier-fixes.md). Small remainders of earlier fixes (*open*)
+- [D2618](D2618-an-edit-shows-expired-posts-again.md). An edit shows posts again that were beyond their room's size (*open*)
 - [D2660](D2660-a-power-cut-passes-for-a-store-put-back.md). After a power cut, a sound store passes for one that was put back
 - [D2661](D2661-a-short-volume-sets-a-store-aside.md). A short volume or a changed label sets a whole store aside
 - [D2662](D2662-a-post-without-a-sound-copy-is-lost-silently.md). A post without a sound copy is lost, and no loss is recorded
+- [D2663](D2663-saves-from-a-cut-stay-in-too-few-zones.md). Saves from a short cut stay in too few zones (*open*)
+- [D2664](D2664-a-short-pause-makes-commits-narrow.md). A short pause of two nodes makes commits narrow (*open*)

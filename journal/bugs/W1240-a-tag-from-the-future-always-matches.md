@@ -11,3 +11,4 @@
 **Test.** `ProxiedChangeTest#aTagThatThisUserNeverHadUndoesNoRemoval`.
 
 **What remains.** A tag names neither its user nor its room, so another's tag that is no higher than this user's version is taken for that version.
+That is a known issue, and `ProxiedChangeTest#norDoesAnothersTagOfTheSameVersion` is marked for it.

@@ -13,20 +13,6 @@ import org.junit.jupiter.api.Test;
  */
 class OpenBugsTest {
   @Test
-  @Cores(3)
-  @KnownBug(value = "D2580", race = true)
-  void aPostFromAShortPauseOutlivesAZoneAndANode() {
-    assertPasses("open/narrow-commit");
-  }
-
-  @Test
-  @Cores(2)
-  @KnownBug(value = "D2581", race = true)
-  void soDoesASaveFromAShortCutLongAfterIt() {
-    assertPasses("open/saves-stay-narrow");
-  }
-
-  @Test
   @Cores(2)
   @KnownBug(value = "D2583", race = true)
   void aDamagedPostTakesNoNeighboursWithIt() {
@@ -66,6 +52,13 @@ class OpenBugsTest {
   @KnownBug(value = "C2590", race = true)
   void oldCodeCanRemoveAnEntryThatNewCodeHasStored() {
     assertPasses("open/rollback-blocks-removal");
+  }
+
+  @Test
+  @Cores(2)
+  @KnownBug(value = "D2618", race = true)
+  void anEditShowsNoExpiredPostAgain() {
+    assertPasses("open/hidden-posts-return");
   }
 
   @Test
