@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  * replicas, the network or the node itself, is kept busy and has no more than that to do.
  *
  * <p>The window holds once a commit is <i>late</i>: that of the request's topic, by the backlog of
- * its replicas, or even the quickest of the node's latest. It is twice as wide for each tenth of a
- * second that this falls short of being late. So a short pause refuses nothing, and neither do slow
- * replicas of other topics. Once all commits have been late, it opens only gradually as some are
- * quick again, or when nothing has been refused for a second.
+ * its replicas, or even the quickest of the node's latest. It is twice as wide for each 0.15 s that
+ * this falls short of being late. So a short pause refuses nothing, and neither do slow replicas of
+ * other topics. Once all commits have been late, it opens only gradually as some are quick again,
+ * or when nothing has been refused for a second.
  *
  * <p>That window is far too wide for one slow replica that a few of the topics need. So a topic
  * whose replicas are late gets an ever smaller part of its requests in, and none after a second.
@@ -31,12 +31,12 @@ public final class OwnerAdmission {
   private static final long LATE = Duration.ofMillis(600).toNanos();
   private static final long HOPELESS = Duration.ofSeconds(1).toNanos();
   private static final long IN_TIME = Duration.ofMillis(200).toNanos();
-  private static final double DOUBLES_EVERY = Duration.ofMillis(100).toNanos();
+  private static final double DOUBLES_EVERY = Duration.ofMillis(150).toNanos();
   private static final Duration IN_FLIGHT_FOR = Duration.ofMillis(400);
   private static final double RATE_OVER = Duration.ofSeconds(2).toNanos();
   private static final long PERIOD = Duration.ofMillis(100).toNanos();
 
-  /** A wait is forgotten in so many times its length, so the window doubles in 0.4 s at most. */
+  /** A wait is forgotten in so many times its length, so the window doubles in 0.6 s at most. */
   private static final int FADES_IN = 4;
 
   private final AtomicLong inFlight = new AtomicLong();
