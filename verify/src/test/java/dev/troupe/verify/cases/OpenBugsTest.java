@@ -21,6 +21,20 @@ class OpenBugsTest {
 
   @Test
   @Cores(2)
+  @KnownBug(value = "D2619", race = true)
+  void postsThatAreLostAfterARestoreAreOnRecord() {
+    assertPasses("open/silent-loss-after-a-restore");
+  }
+
+  @Test
+  @Cores(2)
+  @KnownBug(value = "T2620", race = true)
+  void historyDoesNotCallLostPostsExpired() {
+    assertPasses("open/lost-is-called-expired");
+  }
+
+  @Test
+  @Cores(2)
   @KnownBug(value = "D2585", race = true)
   void aWithdrawalOnFullDisksLeavesItsTopicReadable() {
     assertPasses("open/full-disks-and-a-withdrawal");
