@@ -24,6 +24,7 @@ These were reasoned, and only the winner was built.
 ## What does not count
 
 - **A process that is slow by itself.** A running task is in no queue. Sixteen times the length of a turn is taken off its mail's age, and one that has fallen a second behind by its own doing is excused until it has caught up.
+- **Time in a braked lane,** where handlers that compute wait so that others are served. On a starved node it does count.
 - **Recovery,** which has no deadline. The head that follows an untold move used to wait among it. It is now a signal if readers have missed messages.
 - **One slow peer.** A way counts for 3 s at most. The stream ends itself at 4 s.
 - **0.75 s of a dead node's silence.** Its signals took 3.2 to 4.3 s in earlier runs, so a lapse at 4 s would interrupt the bystanders of an ordinary death. It comes at 4.75 s.
@@ -37,6 +38,7 @@ A fixed 4 s was too late on a starved node. Telling 2,000 sockets took 0.6 to 1.
 - No thread runs during a pause of the JVM. Clients are told at its end.
 - A process hears `Suspended` only in a turn, and after the mail that it has. A `Reader` is not suspended at all. Only `Lateness.watch` has the bound.
 - Posts that an `Audience` holds back lose their dates, and a session's own timers have none. On a node that is late with nothing else, such a signal can take 6 s.
+- A quick subscriber that shares its behaviour's class with a computing crowd waits in the same braked lanes, and is not suspended for that.
 - A node that stays behind keeps its clients, and they stay not live.
 
 ## Cost

@@ -9,3 +9,15 @@
 **Fix.** Work that a subscriber is owed has a date, and a thread of its own looks for the oldest. At 4 s the node has lapsed: its clients are sent `interrupted` by that thread, and its plain subscribers `Suspended`. They are live again once it has caught up. See [the design](../telling-from-outside.md), which also has what is left.
 
 **Test.** `LateNodeTest` and `LateSubscriberTest` hold the workers while the network runs. `DatedMailTest` has the dates. The cases are in `verify/cases/lateness`.
+
+## W2480. The fix suspended the bystanders of subscribers that compute
+
+**Found by** a model's test of the fix through the public API. Release 0.1.0 does not have it.
+
+**How it showed.** On three cores, 100 subscribers computed for 300 ms on each message. A subscriber of another topic got each message within 0.2 s, and yet was suspended for 21 s of 25.
+
+**Cause.** The look counted the mail in the slow lanes that the scheduler brakes on purpose. A process was excused only at the end of a turn, and only in proportion to that turn.
+
+**Fix.** Each look takes the time since the last one off the age of the mail in braked lanes, unless the node gets under 30% of its cores. Merely skipping those lanes lost for two reasons. The whole wait would show once the brake ended or the process was queued again. And a starved node's sessions can look like a crowd, and would have hidden there. A look now walks the braked lanes twice.
+
+**Test.** `BrakedBacklogTest`, with ample cores and starved. The case is `lateness/computing-subscribers-suspend-all`.

@@ -10,7 +10,8 @@ import java.time.Duration;
  * and still waits for a worker, on its way to a subscriber or past one forwarder. It has too if it
  * is 4 s behind with reading from all other nodes. A node that gets under a third of its cores
  * lapses sooner, after 2 s at the soonest. The lapse ends once the {@link #backlog} has been under
- * a second for a second. A process that is slow or blocked by itself does not count.
+ * a second for a second. A process that is slow or blocked by itself does not count. Nor does one
+ * that is held back among many of its kind that compute, unless the node is short of cores.
  *
  * <p>A lapse suspends those who have {@linkplain Subscribable#subscribe subscribed}. Their messages
  * go on, and they are live again at its end. But a process hears of it only in a turn, after the

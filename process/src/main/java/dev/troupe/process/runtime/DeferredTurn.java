@@ -35,6 +35,11 @@ record DeferredTurn(Mailbox<?> owner, Priority priority, int rank) implements Ta
   }
 
   @Override
+  public void excuseUntil(int date) {
+    owner.excuseUntil(date);
+  }
+
+  @Override
   public boolean isSlow() {
     return owner.isSlow();
   }

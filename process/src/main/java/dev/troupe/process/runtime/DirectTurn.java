@@ -37,7 +37,7 @@ final class DirectTurn implements Task {
   @Override
   public int owedSince() {
     return entry instanceof MailboxEntry first
-        ? WorkDate.older(first.date, receiver.owedSince())
+        ? WorkDate.older(receiver.excused(first.date), receiver.owedSince())
         : WorkDate.NONE;
   }
 
@@ -51,6 +51,11 @@ final class DirectTurn implements Task {
     return entry instanceof MailboxEntry first
         ? Traced.unwrap(first.content).getClass()
         : receiver.subject();
+  }
+
+  @Override
+  public void excuseUntil(int date) {
+    receiver.excuseUntil(date);
   }
 
   @Override

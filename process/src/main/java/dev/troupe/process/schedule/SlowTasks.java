@@ -135,6 +135,15 @@ final class SlowTasks {
     lanes.values().forEach(lane -> lane.tasks.forEach(entry -> action.accept(entry.task())));
   }
 
+  /** Those that are held back on purpose, since a crowd of their kind is busy. */
+  void forEachBraked(Consumer<Task> action) {
+    for (Lane lane : lanes.values()) {
+      if (BusyCarriers.pauseBetweenStartsOf(lane.kind) > 0) {
+        lane.tasks.forEach(entry -> action.accept(entry.task()));
+      }
+    }
+  }
+
   /** One of the threads has got a carrier. */
   void onRunning() {
     starting.decrementAndGet();

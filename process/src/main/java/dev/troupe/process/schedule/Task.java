@@ -29,6 +29,9 @@ public interface Task {
     return WorkDate.NONE;
   }
 
+  /** Its work has waited until this {@link WorkDate} by its own doing. Any thread, as above. */
+  default void excuseUntil(int date) {}
+
   /** Whether it does as much as dozens of usual tasks, so that a few make a long queue. */
   default boolean isWorthAWakeUp() {
     return false;

@@ -14,9 +14,6 @@ import org.slf4j.LoggerFactory;
 public final class NodeLateness implements Lateness {
   private static final Logger LOG = LoggerFactory.getLogger(NodeLateness.class);
 
-  /** With so much of its cores, a node tells its clients in the second that a lapse leaves. */
-  private static final double AMPLE_SHARE = 0.3;
-
   private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
   private volatile long backlog;
   private volatile boolean hasLapsed;
@@ -72,9 +69,10 @@ public final class NodeLateness implements Lateness {
 
   /**
    * A node that gets little of its cores needs longer to tell, and its collector pauses for longer.
+   * With an ample share, it tells its clients in the second that a lapse leaves.
    */
   private static long patience(double share) {
-    long left = (long) (TopicTiming.LAPSE_AFTER * share / AMPLE_SHARE);
+    long left = (long) (TopicTiming.LAPSE_AFTER * share / Backlog.AMPLE_SHARE);
     return Math.max(TopicTiming.SUSPEND_AFTER, left);
   }
 
