@@ -43,9 +43,6 @@ final class Repair {
     /** Blocks have proved lost under the roster of that number. */
     void onLoss(long roster);
 
-    /** Whether this home has found damage in the name's blocks, and not yet mended all of it. */
-    boolean hasDamage();
-
     /** No seat has these records. Returns whether that is on record, so that they may go. */
     boolean tryRecordLoss(long after, long through);
 
@@ -62,6 +59,7 @@ final class Repair {
   private final long era;
   private long wholeThrough = -1;
   private long ownFloor;
+  private boolean isDamage;
   private int steps;
 
   Repair(ShardWork work, Transfers transfers, Bytes name, long era, Listener listener) {
@@ -81,6 +79,7 @@ final class Repair {
   private void onLack(Blocks.Lack lack) {
     wholeThrough = lack.wholeThrough();
     ownFloor = lack.floor();
+    isDamage = lack.isDamage();
     if (wholeThrough == Long.MAX_VALUE) {
       listener.onEnded(wholeThrough, true);
     } else if (++steps > MOST_STEPS) {
@@ -179,7 +178,7 @@ final class Repair {
   /** A gap {@code isUnexplained} unless it has expired, or is on record here or elsewhere. */
   private void file(Fetch gap, List<Block> found, long gone, boolean isUnexplained) {
     if (found.isEmpty()
-        && (isUnexplained || listener.hasDamage())
+        && (isUnexplained || isDamage)
         && !listener.tryRecordLoss(gap.after(), Math.min(gone, gap.through()))) {
       giveUp();
       return;

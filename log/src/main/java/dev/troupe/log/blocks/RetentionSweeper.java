@@ -128,7 +128,7 @@ public final class RetentionSweeper {
   private void onSwept(List<Result> results) {
     for (Result result : results) {
       onAmended.accept(result.amended());
-      result.gapped().forEach(it -> repairs.onDamaged(it.shard(), it.name()));
+      result.gapped().forEach(it -> repairs.lookAt(it.shard(), it.name()));
     }
     if (results.stream().anyMatch(Result::mayHaveDue)) {
       passes.ensureRunning();

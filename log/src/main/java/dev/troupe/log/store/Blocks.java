@@ -54,8 +54,10 @@ public final class Blocks {
    * @param floor see {@link Fetched#floor}
    * @param gap what to ask for, or null if none was found in time
    * @param bytes about what an answer to that weighs
+   * @param isDamage whether damage on this disk may have made the gap, in this start or an earlier
    */
-  public record Lack(long wholeThrough, long floor, @Nullable Fetch gap, long bytes) {}
+  public record Lack(
+      long wholeThrough, long floor, @Nullable Fetch gap, long bytes, boolean isDamage) {}
 
   /**
    * One name with a chain, as {@link #list} finds it.
@@ -272,7 +274,7 @@ public final class Blocks {
     long enough = draft.bytesTouched() + EFFORT_BYTES;
     while (slot.entry.head().chain() instanceof Chain chain && !follows(slot, chain.newest())) {
       if (draft.bytesTouched() >= enough) {
-        return new Lack(slot.whole, slot.floor, null, 0);
+        return new Lack(slot.whole, slot.floor, null, 0, false);
       }
       List<Block> next = consecutive(slot, slot.whole, Long.MAX_VALUE, RUN_BYTES, Detail.OUTLINES);
       Block first = next.isEmpty() ? chain.newest() : next.getFirst();
@@ -280,12 +282,14 @@ public final class Blocks {
         Mark end = first.start();
         var gap =
             new Fetch(name, chain.epoch(), end, slot.whole, end.offset(), REPAIR_BYTES, false);
-        return new Lack(slot.whole, slot.floor, gap, expectedBytes(gap, first));
+        boolean isDamage = slot.whole < runs.damagedThrough(slot);
+        return new Lack(slot.whole, slot.floor, gap, expectedBytes(gap, first), isDamage);
       }
       slot.whole = next.getLast().last();
       entries.write(slot);
     }
-    return new Lack(Long.MAX_VALUE, slot.floor, null, 0);
+    runs.onWhole(slot);
+    return new Lack(Long.MAX_VALUE, slot.floor, null, 0, false);
   }
 
   /** Judged by the records below the block that ends the gap, or by its own if they are larger. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * 'a' time shard name          the name's latest delay or period began then
  * 'b' shard name last          one of the {@link RunRows}: consecutive blocks known to be in the log
+ * 'd' shard name               damage has left gaps up to this offset, and no repair has ended yet
  * 'e' time shard name          some of the name's blocks have expired by then
  * 'f' shard                    its {@link Floor}
  * 'h' shard name               a format byte, a {@link LogSlot}'s figures, its entry, its last run
@@ -72,6 +73,10 @@ final class LogLayout {
 
   static long lastOfRun(byte[] key) {
     return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+  }
+
+  static byte[] damageKey(int shard, Bytes name) {
+    return prefix((byte) 'd', shard, name, 0).array();
   }
 
   static byte[] strayKey(int shard, Bytes name, Mark end) {

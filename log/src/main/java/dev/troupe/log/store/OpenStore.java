@@ -30,6 +30,9 @@ public final class OpenStore {
   private final Heads heads;
   private final List<Entries> stripes = new ArrayList<>();
 
+  /** Whether this opening has found {@link ShortVolumes}. */
+  final boolean hadShortVolumes;
+
   /**
    * Reads the journal. It writes only if the changes that are not sealed do not fit its memory.
    *
@@ -44,6 +47,7 @@ public final class OpenStore {
         new AtomicLong(numbersUnder(LogLayout.USAGE).values().stream().reduce(0L, Long::sum));
     Volumes files = storage.volumes();
     List<Volume> volumes = Volume.recoverAll(table, files);
+    hadShortVolumes = volumes.stream().anyMatch(it -> it.missingBytes > 0);
     var numbers = new AtomicInteger(volumes.isEmpty() ? 0 : volumes.getLast().number);
     for (int stripe = 0; stripe < stripeCount; stripe++) {
       var draft = new Draft(table, stripe, usedBytes);

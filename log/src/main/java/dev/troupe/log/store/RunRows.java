@@ -97,7 +97,23 @@ final class RunRows {
     slot.onRunChanging(key);
     delete(key, stored, Discarding.DROPPED);
     slot.whole = Math.min(slot.whole, Math.max(slot.floor, lost.getFirst().after()));
+    long through = Math.max(damagedThrough(slot), lost.getLast().last());
+    draft.put(LogLayout.damageKey(slot.shard, slot.name), LogLayout.rowOf(through));
     gapped.add(new Gapped(slot.shard, slot.name));
+  }
+
+  /** The end of the highest run that was discarded since the log was last whole, or 0. */
+  long damagedThrough(LogSlot slot) {
+    return draft.get(LogLayout.damageKey(slot.shard, slot.name)) instanceof byte[] stored
+        ? ByteBuffer.wrap(stored).getLong()
+        : 0;
+  }
+
+  /** The log has no gap left. */
+  void onWhole(LogSlot slot) {
+    if (damagedThrough(slot) > 0) {
+      draft.delete(LogLayout.damageKey(slot.shard, slot.name));
+    }
   }
 
   /** Those since the last call. */

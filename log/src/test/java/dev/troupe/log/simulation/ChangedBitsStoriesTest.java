@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +69,61 @@ class ChangedBitsStoriesTest extends RecordsStories {
     simulation.runFor(ofSeconds(1));
     restartAll();
     assertThat(lostRecords()).isEmpty();
+  }
+
+  /** D2662. With a restart, the start that repairs is not the one that has found the damage. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void volumesThatGoMissingLongAfterARestoreAreOnRecord(boolean isRestarted) {
+    var _ = longLog();
+    restoreAll(_ -> {});
+    post(open(cluster.machine(0), ID), 1, 1);
+    assertThat(lostRecords()).isEmpty();
+
+    simulation.machines().forEach(Machine::crash);
+    for (Machine machine : simulation.machines()) {
+      deleteVolumes(machine);
+      if (isRestarted) {
+        machine.start();
+        simulation.runFor(ofSeconds(3));
+        machine.crash();
+      }
+    }
+    simulation.machines().forEach(Machine::start);
+    simulation.runFor(ofSeconds(30));
+
+    assertThat(lostRecords()).anyMatch(it -> it.startsWith("room/lobby at "));
+  }
+
+  /** D2662. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackupWithoutItsVolumesIsSeenToBeDamaged(boolean lacksThem) {
+    var _ = longLog();
+
+    restoreAll(lacksThem ? ChangedBitsStoriesTest::deleteVolumes : _ -> {});
+
+    assertThat(simulation.machines())
+        .allMatch(it -> it.node().part(LogService.class).hasFoundShortVolumes() == lacksThem);
+    assertThat(lostRecords().isEmpty()).isEqualTo(!lacksThem);
+  }
+
+  private void restoreAll(Consumer<Machine> beforeItsStart) {
+    simulation.machines().forEach(Machine::kill);
+    simulation.machines().forEach(Machine::backUpDisk);
+    simulation.machines().forEach(Machine::restoreOldDisk);
+    simulation.machines().forEach(beforeItsStart);
+    clusterName = "second";
+    simulation.machines().forEach(Machine::start);
+    simulation.runFor(ofSeconds(40));
+    SavingNode.acceptAnyLoss(simulation);
+    simulation.runFor(ofSeconds(10));
+  }
+
+  private static void deleteVolumes(Machine machine) {
+    Volumes volumes = LogDisk.of(machine).volumes();
+    assertThat(volumes.sizes()).isNotEmpty();
+    List.copyOf(volumes.sizes().keySet()).forEach(volumes::delete);
   }
 
   private HeldLog longLog() {

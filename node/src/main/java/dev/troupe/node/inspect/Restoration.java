@@ -28,7 +28,9 @@ public final class Restoration {
         && cameWithState
         && (cameWithLogs || !needsLogs)
         && !node.state().hasLostStore()
-        && !node.log().hasLostStore();
+        && !node.log().hasLostStore()
+        && !node.log().hasFoundShortVolumes()
+        && node.log().lostRecords().isEmpty();
   }
 
   /** The nodes that were members when its backup was made. None if it runs on no backup. */
