@@ -13,3 +13,5 @@
 **Test.** `LostZoneStoriesTest#aRestartBesideALostZoneWaitsUntilAnOperatorGivesThatUp`, and `itNeedsNoOperatorOnceEachGroupHasReplacedOneSeat`.
 
 **Still open.** What is left is a known issue, and `LostZoneStoriesTest#aNodeThatRestartsOnItsOwnDiskIsNoFurtherLoss` is marked for it.
+
+**Sign-ins wait too.** In the chat's checker, seed 918231 restarts one node beside two dead ones. Some 30 sign-ins then got neither an answer nor a close for 12 to 14 s, until the two were back. `ae0fa7da` does the same. By reading, `SignIn.look` counts the restarted node as in reach, although its seats do not vote.

@@ -249,7 +249,7 @@ class CommandsTest {
             operator
                 .run("status", "--json")
                 .json()
-                .path("problems")
+                .required("problems")
                 .valueStream()
                 .allMatch(problem -> problem.asString().contains("shards are stopped")));
     assertThat(get("stock")).contains("fig = 42");

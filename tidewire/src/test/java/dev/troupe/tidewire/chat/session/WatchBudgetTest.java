@@ -12,6 +12,7 @@ import dev.troupe.tidewire.chat.Notice.Online;
 import dev.troupe.tidewire.chat.Notice.WatchRefused;
 import dev.troupe.tidewire.chat.Person;
 import dev.troupe.tidewire.chat.Request;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -68,6 +69,30 @@ class WatchBudgetTest {
     node.kill(ada.session());
 
     await().until(() -> watch(kim, "bob") instanceof Online);
+  }
+
+  /** S2523. Each takes a kilobyte. Only a small heap shows a bound that does not follow it. */
+  @Test
+  void allWatchesFitIntoAnEighthOfASmallHeap() throws Exception {
+    Process jvm =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx256m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Bound.class.getName())
+            .start();
+
+    assertThat(Integer.parseInt(jvm.inputReader().readAllAsString().strip()))
+        .isBetween(10_000, 256 * 1024 / 8);
+  }
+
+  static final class Bound {
+    private Bound() {}
+
+    static void main() {
+      IO.println(WatchBudget.IN_ALL);
+    }
   }
 
   private void othersWatch(int count) {
