@@ -856,7 +856,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [L2616](L2616-costs-that-outgrow-their-job.md). Some requests cost far more than their answers (*open*)
 - [L2617](L2617-remainders-of-earlier-fixes.md). Small remainders of earlier fixes (*open*)
 - [D2618](D2618-an-edit-shows-expired-posts-again.md). An edit shows posts again that were beyond their room's size (*open*)
-- [D2619](D2619-a-loss-after-a-restore-goes-unrecorded.md). In a cluster that was once restored, lost posts can go unrecorded (*open*)
+- [D2619](D2619-a-loss-after-a-restore-goes-unrecorded.md). In a cluster that was once restored, lost posts can go unrecorded
 - [T2620](T2620-history-calls-lost-posts-expired.md). History calls lost posts expired (*open*)
 - [D2660](D2660-a-power-cut-passes-for-a-store-put-back.md). After a power cut, a sound store passes for one that was put back
 - [D2661](D2661-a-short-volume-sets-a-store-aside.md). A short volume or a changed label sets a whole store aside

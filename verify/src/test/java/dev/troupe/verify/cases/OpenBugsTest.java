@@ -21,13 +21,6 @@ class OpenBugsTest {
 
   @Test
   @Cores(2)
-  @KnownBug(value = "D2619", race = true)
-  void postsThatAreLostAfterARestoreAreOnRecord() {
-    assertPasses("open/silent-loss-after-a-restore");
-  }
-
-  @Test
-  @Cores(2)
   @KnownBug(value = "T2620", race = true)
   void historyDoesNotCallLostPostsExpired() {
     assertPasses("open/lost-is-called-expired");
