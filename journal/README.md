@@ -219,6 +219,7 @@ and the code that lost is in [experiments/](../experiments/README.md). [Bugs](bu
 - [Checking durable posts](checking-durable-posts.md): every run, and whether the changed tests are as strict.
 - [Checking forwarders, rests and detours](checking-forwarders-and-detours.md): every run, the upgrades, and whether the changed tests are as strict.
 - [The last check](the-last-check.md): each promise of 0.1.0, its check, and every run.
+- [The first fixes after 0.1.0](the-first-fixes-after-0.1.0.md): what they broke and cost, the changed checks, and every run.
 - [An earlier last check](an-earlier-last-check.md): every run, what failed, and what was left out.
 - [Checking the fixes from outside](checking-the-fixes-from-outside.md): every run, and what still fails on saturated cores.
 - [Trying to break the system](trying-to-break-the-system.md): what model reviews found, also in the fixes.
