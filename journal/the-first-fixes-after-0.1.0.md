@@ -29,6 +29,7 @@ A model that had not written them read the changes of existing tests. Most old f
 - The chat's checker counted `unread` from a mark before the join, and was mended (W2527).
 - The cases `erased-user-stays-connected` and `k3-silent-hole` misjudged their fixes. `conversations/erased-in-a-cut` and `silent_hole` replace them.
 - Most real-node tests of open bugs are marked as races, so the build will not notice when they are mended.
+- `ProtocolTest`'s flood took another user's later post as proof that the flood had arrived, and failed once. No promise orders those, and a room's first posts now wait for their user's record. It now waits for the flood first, and has the same bounds.
 - Ten planted bugs were refitted to the code, and not run again.
 
 ## The runs

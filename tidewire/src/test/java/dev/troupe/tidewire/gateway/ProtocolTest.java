@@ -304,6 +304,8 @@ class ProtocolTest {
     assertThat(flooder.closeCode()).isEqualTo(4003);
     double seconds = (System.nanoTime() - start) / 1e9;
     assertThat(flooder.first("error").path("reason").asString()).isEqualTo("too_fast");
+    // The posts that start a room wait for their user's record, so another user's may pass them.
+    await().atMost(PATIENCE).until(() -> member.heard("post").size() >= 100);
     member.say("flooded", "peace");
     member.hear("peace");
     assertThat(member.heard("post")).hasSizeBetween(100, (int) (202 + 50 * seconds));
