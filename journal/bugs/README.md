@@ -863,3 +863,4 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2662](D2662-a-post-without-a-sound-copy-is-lost-silently.md). A post without a sound copy is lost, and no loss is recorded
 - [D2663](D2663-saves-from-a-cut-stay-in-too-few-zones.md). Saves from a short cut stay in too few zones (*open*)
 - [D2664](D2664-a-short-pause-makes-commits-narrow.md). A short pause of two nodes makes commits narrow (*open*)
+- [S2576](S2576-an-erased-early-post-comes-back.md). A post that an erasure found expired can come back (*open*)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Violation;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.suite.Cores;
 import dev.troupe.suite.Suite;
 import dev.troupe.testkit.cluster.JavaCommand;
@@ -14,8 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -32,8 +33,8 @@ class SimulateTest {
 
   private record Run(int status, String output) {}
 
-  static Set<String> scenarios() {
-    return Scenarios.all().keySet();
+  static Stream<String> scenarios() {
+    return Scenarios.all().keySet().stream().filter(name -> !name.equals("expiry"));
   }
 
   @ParameterizedTest
@@ -45,6 +46,14 @@ class SimulateTest {
     Run run = run(new Simulate(), "--scenario " + name + " --seed 1 --seeds " + seeds);
 
     assertThat(run.status).as(run.output).isZero();
+  }
+
+  /** A small machine may run no seed that shows it. */
+  @Test
+  @Cores(Cores.SPARE)
+  @KnownBug(value = "S2576", race = true)
+  void soDoesExpiry() {
+    aScenarioHoldsUnderRandomFaults("expiry");
   }
 
   @ParameterizedTest
