@@ -91,7 +91,7 @@ class SimulateTest {
       List<String> here = digests(run(new Simulate(), arguments).output);
 
       assertThat(other.waitFor(5, TimeUnit.MINUTES)).isTrue();
-      assertThat(digests(Files.readString(output))).hasSameSizeAs(scenarios()).isEqualTo(here);
+      assertThat(digests(Files.readString(output))).hasSize(Scenarios.all().size()).isEqualTo(here);
     } finally {
       other.destroyForcibly();
     }
