@@ -4,6 +4,7 @@ import dev.troupe.cluster.view.Roster;
 import dev.troupe.log.store.Blocks;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.time.Transfers;
+import dev.troupe.log.time.Waits;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.LogQuestion;
 import dev.troupe.log.wire.LogQuestion.Fetch;
@@ -52,6 +53,7 @@ final class Repair {
 
   private final ShardWork work;
   private final Transfers transfers;
+  private final Waits waits;
   private final int shard;
   private final Bytes name;
   private final Listener listener;
@@ -62,9 +64,11 @@ final class Repair {
   private boolean isDamage;
   private int steps;
 
-  Repair(ShardWork work, Transfers transfers, Bytes name, long era, Listener listener) {
+  Repair(
+      ShardWork work, Transfers transfers, Waits waits, Bytes name, long era, Listener listener) {
     this.work = work;
     this.transfers = transfers;
+    this.waits = waits;
     this.name = name;
     this.era = era;
     this.listener = listener;
@@ -85,7 +89,7 @@ final class Repair {
     } else if (++steps > MOST_STEPS) {
       giveUp();
     } else if (lack.gap() instanceof Fetch gap) {
-      transfers.add(lack.bytes(), ended -> fetch(gap, ended));
+      transfers.add(lack.bytes(), waits.until(Waits.For.TURN, ended -> fetch(gap, ended)));
     } else {
       onDisk(entries -> entries.blocks().lackOf(shard, name), this::onLack);
     }
@@ -96,10 +100,12 @@ final class Repair {
         new QuorumRead.Goal<Fetched>(
             replies -> !blocksIn(replies).isEmpty(),
             replies -> QuorumRead.isSurelyGone(replies, gap),
-            replies -> {
-              ended.run();
-              onFetched(gap, replies);
-            });
+            waits.until(
+                Waits.For.SEATS,
+                replies -> {
+                  ended.run();
+                  onFetched(gap, replies);
+                }));
     ask(gap, goal);
   }
 
@@ -217,7 +223,7 @@ final class Repair {
   }
 
   private <T> void onDisk(Function<Entries, T> job, Consumer<T> then) {
-    work.onDisk(job, then, this::giveUp);
+    work.onDisk(job, waits.until(Waits.For.ROWS, then), this::giveUp);
   }
 
   private void giveUp() {

@@ -1,6 +1,7 @@
 package dev.troupe.log.seat;
 
 import dev.troupe.cluster.view.Roster;
+import dev.troupe.log.time.Waits;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.EntryDigest;
 import dev.troupe.log.wire.Floor;
@@ -32,6 +33,7 @@ final class Merge {
   final Ballot sweep;
 
   final Survey survey;
+  final Waits waits;
   int bytesOfLastPage;
 
   private final Merges merges;
@@ -52,6 +54,7 @@ final class Merge {
     this.merges = merges;
     this.shard = shard;
     this.roster = roster;
+    waits = new Waits(merges::nanoTime);
     survey = new Survey(merges, this);
     step = merges.seats.lastStep(shard);
     agreedMillis = merges.wallMillis.getAsLong();

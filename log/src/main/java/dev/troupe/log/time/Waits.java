@@ -1,0 +1,70 @@
+package dev.troupe.log.time;
+
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+
+/**
+ * What a merge or a repair of one shard has waited for, so that the log can say why it was slow.
+ */
+public final class Waits {
+  private static final Duration SLOW = Duration.ofSeconds(3);
+
+  /** What a step waits for. */
+  public enum For {
+    HEADS("its journal"),
+    ROWS("its rows"),
+    TURN("a turn on the network"),
+    SEATS("other seats");
+
+    private final String words;
+
+    For(String words) {
+      this.words = words;
+    }
+  }
+
+  private final Map<For, LongSummaryStatistics> nanos = new EnumMap<>(For.class);
+  private final LongSupplier nanoTime;
+  private final long began;
+
+  public Waits(LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
+    began = nanoTime.getAsLong();
+  }
+
+  /** Counts the time from now until {@code then} runs. */
+  public <T> Consumer<T> until(For what, Consumer<T> then) {
+    long from = nanoTime.getAsLong();
+    return result -> {
+      nanos
+          .computeIfAbsent(what, _ -> new LongSummaryStatistics())
+          .accept(nanoTime.getAsLong() - from);
+      then.accept(result);
+    };
+  }
+
+  public boolean isSlow() {
+    return elapsed().compareTo(SLOW) > 0;
+  }
+
+  private Duration elapsed() {
+    return Duration.ofNanos(nanoTime.getAsLong() - began);
+  }
+
+  @Override
+  public String toString() {
+    return nanos.entrySet().stream()
+        .map(it -> inWords(it.getKey(), it.getValue()))
+        .collect(Collectors.joining(", ", elapsed().toMillis() + " ms, and waited ", ""));
+  }
+
+  private static String inWords(For what, LongSummaryStatistics nanos) {
+    return "%d times %d ms for %s"
+        .formatted(nanos.getCount(), Math.round(nanos.getAverage() / 1e6), what.words);
+  }
+}
