@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs a row of the gate on one machine with the samplers of watch.py, and says in a page what happened.
 
-    look.py run FOLDER ROW|WORKLOAD [FIELD=JSON...] [OPTION...]   the options are those of `bin/tidewire bench`
+    look.py run FOLDER ROW|WORKLOAD [FIELD=JSON...] [OPTION...]   the options are those of `bin/tidewire bench`, --tenth and --unprivileged
     look.py summary FOLDER                   figures, the audit's reasons, the seconds, cores by thread, warnings
     look.py frames FOLDER FROM TO [THREADS [FRAME]]   where those threads' samples lie, or those below a frame
     look.py innermost FOLDER FROM TO [THREADS [FRAME]]   the same, by the innermost frames
@@ -10,6 +10,7 @@
 It runs the tree of the working directory. series.py reads the folder's `results` too. If ASYNC_PROFILER names
 libasyncProfiler.so, node 0 is profiled. WATCH=off leaves out both agents, which take about 0.1 cores of a node.
 """
+import argparse
 import collections
 import datetime
 import itertools
@@ -70,10 +71,13 @@ def nodes_of(folder):
 def run(folder, row, words):
     name, cpus, changes, _ = GATE["ROWS"].get(row, (row, None, {}, {}))
     fields = {word.partition("=")[0]: json.loads(word.partition("=")[2]) for word in words if re.match(r"\w+=", word)}
-    spec = {**json.loads((watch.ROOT / "workloads" / f"{name}.json").read_text()), **changes, **fields}
-    options = [word for word in words if not re.match(r"\w+=", word)]
-    if cpus and not any(option.startswith("--cpus") for option in options):
-        options.append(f"--cpus={cpus}")
+    spec = {"duration_s": 30, **json.loads((watch.ROOT / "workloads" / f"{name}.json").read_text()), **changes, **fields}
+    parser = argparse.ArgumentParser(allow_abbrev=False)
+    parser.add_argument("--cpus", default=cpus)
+    GATE["add_surroundings"](parser)
+    args, options = parser.parse_known_args([word for word in words if not re.match(r"\w+=", word)])
+    if args.cpus:
+        options.append(f"--cpus={args.cpus}")
     folder.mkdir(parents=True)
     workload, out = folder / "workload.json", folder / "out"
     workload.write_text(json.dumps(spec))
@@ -82,7 +86,7 @@ def run(folder, row, words):
             "-XX:+EnableDynamicAgentLoading", "-XX:+UnlockDiagnosticVMOptions", "-XX:+DebugNonSafepoints"]
     watchers = {}
     with open(folder / "progress", "w") as progress:
-        bench = subprocess.Popen(["bin/tidewire", "bench", workload, "--durable", "--out", out, *options, *("-J" + it for it in java)],
+        bench = subprocess.Popen([*GATE["surroundings"](row, spec, args.cpus, args), "bin/tidewire", "bench", workload, "--durable", "--out", out, *options, *("-J" + it for it in java)],
                                  stdout=subprocess.DEVNULL, stderr=progress)
         while bench.poll() is None and not (out / "report.json").exists():
             time.sleep(2)
@@ -104,8 +108,7 @@ def figures(folder, spec):
         print("No report:", (folder / "progress").read_text()[-700:])
         return
     report = json.loads((folder / "out/report.json").read_text())
-    found = {"p50_ms": report["latency_ms"]["p50"], "carried_percent": 100 * report["messages_per_node_s"] / report["offered_per_node_s"],
-             **GATE["figures"](report, spec), "write_p99_ms": report.get("write_p99_ms"), "above_capacity": report["above_capacity_in_calm"]}
+    found = {"p50_ms": report["latency_ms"]["p50"], **GATE["figures"](report, spec), "write_p99_ms": report.get("write_p99_ms"), "above_capacity": report["above_capacity_in_calm"]}
     print(f"{folder.name}, seed {spec['seed']}: {'passed' if report['passed'] else 'FAILED'};", ", ".join(f"{key} {short(value)}" for key, value in found.items() if value))
     for line in filter(None, [*report["violations"][:5], report.get("read_back")]):
         print("!", str(line)[:260])
