@@ -4,8 +4,12 @@
 
 **How it shows.** 14,400 clients sign in to a busy node within 10 s. Watchers count each new connection 20 s late, where 3 are promised. After a lost zone on thirty machines it takes about 70 s, by count.
 
-**Cause.** `Attendance` gives way for 20 s on purpose, to shorten a recovery. A crowd counts as lasting while the door refuses any post.
+**Cause.** `Attendance` gave way for 20 s on purpose, to shorten a recovery, and a crowd counted as lasting while the door refused any post. Where answers are slow, shared state also started only 7,500 entries a second, which is fewer than a survivor of a zone signs in.
 
-**Why it is open.** No fix has been tried. One is to end the wait with the sign-ins, and to write watched users first.
+**Fix.** Nothing waits for the crowd. An entry leaves with the next beat of 200 ms, and 20,000 may start in a second.
 
-**Test.** `OpenBugsTest#presenceIsOnTimeInACrowd` is marked. It runs the case `open/presence-in-a-crowd` on real nodes.
+**Tests.** `AttendanceTest#aSessionIsPresentWhileACrowdIsStillSigningIn`, and `CrowdedWritesTest#norDoOtherWritesHoldItUpWhereAnswersAreSlow`, which now has 15,000 entries a second. On real nodes, the case `conversations/presence-in-a-crowd`.
+
+**Cost.** A recovery pays for its presence at once. Other writes may stand behind three times as many entries where answers are slow.
+
+**The option that lost.** Watched users could go first, which would spare a recovery nine tenths of this in the benchmark. But a sign-in would have to learn whether anybody watches, which costs about what the entry does. Push and the server API ask about anybody, and in a chat where all have friends nothing is gained.

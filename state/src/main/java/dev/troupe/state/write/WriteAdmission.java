@@ -39,9 +39,13 @@ public final class WriteAdmission {
 
   /**
    * Where answers are slow, as after the loss of a zone, that window would take minutes over a
-   * crowd. So much may start in each beat all the same, which is 7,500 entries a second.
+   * crowd. So much may start in each beat all the same, which is 20,000 entries a second: more than
+   * a node can sign in.
    */
-  private static final int PRESENCE_A_BEAT = 1536;
+  private static final int PRESENCE_A_BEAT = 4096;
+
+  /** Enough for that rate while an answer takes 0.6 s. */
+  private static final int MOST_PRESENCE = 3 * PRESENCE_A_BEAT;
 
   private static final Duration BETWEEN_CHECKS = Duration.ofMillis(50);
 
@@ -189,7 +193,7 @@ public final class WriteAdmission {
       presenceInThisBeat = 0;
     }
     if (presenceInThisBeat < PRESENCE_A_BEAT) {
-      return runningPresence < 2 * WINDOW;
+      return runningPresence < MOST_PRESENCE;
     }
     return runningPresence < (runningOthers > 0 ? SHARED_PRESENCE_WINDOW : WINDOW);
   }

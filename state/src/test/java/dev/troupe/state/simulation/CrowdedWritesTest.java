@@ -37,7 +37,7 @@ class CrowdedWritesTest {
     assertThat(crowd.stream().filter(Write::isDone).count()).isLessThan(crowd.size() / 2);
   }
 
-  /** S2063. Each answer takes about 300 ms, and some other write is always under way. */
+  /** S2063, W2598. Each answer takes about 300 ms, and some other write is always under way. */
   @Test
   void norDoOtherWritesHoldItUpWhereAnswersAreSlow() {
     var _ = story.simulation.network().delay(writer, Duration.ofMillis(150));
@@ -46,7 +46,7 @@ class CrowdedWritesTest {
 
     for (int step = 0; step < 60; step++) {
       var _ = late().add(step);
-      for (int i = 0; i < 200; i++) {
+      for (int i = 0; i < 750; i++) {
         Presence<Integer> presence = story.on(writer).presence("online/" + i % 20, Integer.class);
         crowd.add(presence.track(processes.spawn(_ -> {}), i));
       }

@@ -125,13 +125,6 @@ class OpenBugsTest {
   }
 
   @Test
-  @Cores(4)
-  @KnownBug(value = "W2598", race = true)
-  void presenceIsOnTimeInACrowd() {
-    assertPasses("open/presence-in-a-crowd");
-  }
-
-  @Test
   @Cores(8)
   @KnownBug(value = "L2600", race = true)
   void aNodeCatchesUpAfterASurge() {

@@ -10,13 +10,11 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
  * Makes a node's sessions present, and goes on trying for as long as each lives. One process does
- * that a slice at a time, as recovery. An entry costs about as much as a sign-in, and far less in a
- * large batch, so it waits for a crowd that is signing in. Thread-safe.
+ * that a slice at a time, as recovery, so that the entries of a shard share a delta. Thread-safe.
  */
 public final class Attendance {
   private static final int PER_TURN = 512;
@@ -26,26 +24,17 @@ public final class Attendance {
 
   private static final Duration BETWEEN_WRITES = Duration.ofSeconds(1);
 
-  /** Sign-ins may keep coming. */
-  private static final long LONGEST_WAIT = Duration.ofSeconds(20).toNanos();
-
-  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
-
   private sealed interface Message {}
 
   private record Due() implements Message {}
-
-  private record Look() implements Message {}
 
   private record Failed(Entry entry) implements Message {}
 
   private record Rested(Entry entry) implements Message {}
 
-  private record Entry(String user, Pid<?> session, long addedAt) {}
+  private record Entry(String user, Pid<?> session) {}
 
   private final Function<String, Presence<Boolean>> presenceOf;
-  private final BooleanSupplier isCrowded;
-  private final Processes node;
   private final Pid<Message> writer;
 
   /** A session is here at most once, and one that has ended is dropped in its turn. */
@@ -55,10 +44,7 @@ public final class Attendance {
   private final AtomicInteger inFlight = new AtomicInteger();
   private final AtomicBoolean isDue = new AtomicBoolean();
 
-  public Attendance(
-      Processes node, Function<String, Presence<Boolean>> presenceOf, BooleanSupplier isCrowded) {
-    this.node = node;
-    this.isCrowded = isCrowded;
+  public Attendance(Processes node, Function<String, Presence<Boolean>> presenceOf) {
     this.presenceOf = presenceOf;
     writer = node.spawn(this::onMessage);
   }
@@ -66,7 +52,7 @@ public final class Attendance {
   /** The entry goes when the session does. */
   public void add(String user, Pid<?> session) {
     unwritten.incrementAndGet();
-    waiting.add(new Entry(user, session, node.nanoTime()));
+    waiting.add(new Entry(user, session));
     writeSoon();
   }
 
@@ -86,8 +72,6 @@ public final class Attendance {
 
   private void onMessage(Context<Message> self, Message message) {
     switch (message) {
-      case Due _ when givesWay() -> self.sendAfter(BETWEEN_LOOKS, new Look());
-      case Look _ -> isDue.set(false);
       case Due _ -> {
         for (int i = 0; i < PER_TURN && waiting.poll() instanceof Entry entry; i++) {
           write(self, entry);
@@ -101,12 +85,6 @@ public final class Attendance {
       }
     }
     writeSoon();
-  }
-
-  private boolean givesWay() {
-    return isCrowded.getAsBoolean()
-        && waiting.peek() instanceof Entry oldest
-        && node.nanoTime() - oldest.addedAt < LONGEST_WAIT;
   }
 
   private void write(Context<Message> self, Entry entry) {

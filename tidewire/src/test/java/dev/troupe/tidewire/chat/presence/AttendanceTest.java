@@ -13,6 +13,7 @@ import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Detour;
 import dev.troupe.tidewire.chat.Person;
 import dev.troupe.tidewire.chat.StagedWrite;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -36,26 +37,28 @@ class AttendanceTest {
     }
   }
 
+  /** W2598. It used to wait for 20 s. */
   @Test
-  void presenceFollowsACrowdThatIsSigningIn() {
-    try (Node node = Node.builder().unsafeSingleCopy().start().awaitReady(PATIENCE)) {
-      Presence<Boolean> online = node.state().presence("online", Boolean.class);
-      var looks = new AtomicInteger();
-      var lookedBeforeTheWrite = new AtomicInteger();
-      var attendance =
-          new Attendance(
-              node,
-              _ -> {
-                lookedBeforeTheWrite.set(looks.get());
-                return online;
-              },
-              () -> looks.incrementAndGet() < 3);
+  void aSessionIsPresentWhileACrowdIsStillSigningIn() {
+    Class<?>[] messages = Chat.MESSAGES.toArray(Class<?>[]::new);
+    try (Node node = Node.builder().unsafeSingleCopy().messages(messages).start()) {
+      var chat = new Chat(node.awaitReady(PATIENCE), RestartLimit.DEFAULT);
+      var _ = new Person(chat, "first");
+      node.<Boolean>spawn(
+              (self, again) -> {
+                for (int i = 0; i < 1000; i++) {
+                  chat.parts().signIns().enqueue(() -> {});
+                }
+                self.sendAfter(Duration.ofMillis(100), again);
+              })
+          .send(true);
 
-      attendance.add("ada", node.<String>spawn((_, _) -> {}));
+      var ada = new Person(chat, "ada");
 
-      await().atMost(PATIENCE).until(() -> attendance.unwritten() == 0);
-      assertThat(lookedBeforeTheWrite).hasValue(3);
-      assertThat(online.read().join()).hasSize(1);
+      await()
+          .atMost(Duration.ofSeconds(15))
+          .untilAsserted(
+              () -> assertThat(chat.presenceOf("ada").read().join()).containsKey(ada.session()));
     }
   }
 
