@@ -11,7 +11,7 @@ public record Versions(int oldest, int newest) {
   /**
    * Raise this with any change, of the codec or a protocol too, that an older node would misread.
    */
-  public static final int NEWEST = 9;
+  public static final int NEWEST = 10;
 
   /**
    * The last release's, once {@link #NEWEST} is raised. No release before version 9 can be joined.
