@@ -7,9 +7,16 @@ import java.util.concurrent.CompletableFuture;
 /** What can be measured of a machine. */
 public interface Examination {
   /**
-   * What parts of its cores a node has used, and a virtual machine's host has taken, from 0 to 1.
+   * Parts of a node's cores, from 0 to 1.
+   *
+   * @param denied what a virtual machine's host or other programs have taken
    */
-  record Cores(double used, double stolen) {}
+  record Cores(double used, double denied) {
+    /** What the node could have had besides. */
+    public double idle() {
+      return Math.max(0, 1 - used - denied);
+    }
+  }
 
   /** Writes a few bytes to the node's disk, and tells how long their sync took. It never fails. */
   CompletableFuture<Duration> timeSync();

@@ -107,6 +107,11 @@ public final class Health implements Protocol<HealthMessage> {
     return ailment;
   }
 
+  /** Those of the last second. A cluster of fewer than three does not measure them. Thread-safe. */
+  public Examination.Cores cores() {
+    return symptoms.cores();
+  }
+
   /** False while it only yields. Thread-safe. */
   public boolean isResting() {
     return isResting && ailment != Ailment.CORES;

@@ -35,7 +35,7 @@ final class Symptoms {
   private static final double STARVED_BELOW = 0.6;
 
   /** One that is catching up may be behind with idle cores, unless its host takes so much. */
-  private static final double STOLEN_FROM = 0.2;
+  private static final double DENIED_FROM = 0.2;
 
   /** A node that uses more of its cores has no room for a crowd of clients. */
   private static final double FULL_ABOVE = 0.85;
@@ -59,6 +59,7 @@ final class Symptoms {
   /** For each peer, a bit for each look. The newest is the lowest. */
   private final Map<String, Integer> poorLooks = new HashMap<>();
 
+  private volatile Examination.Cores cores = new Examination.Cores(0, 0);
   private long lookedAt;
   private boolean isSyncing;
   private long syncBegan;
@@ -98,15 +99,20 @@ final class Symptoms {
   private void lookAtCores() {
     long wait = examination.queueWait().toNanos();
     recentWait += (wait - recentWait) / 4;
-    Examination.Cores cores = examination.cores();
-    recentUse += (cores.used() + cores.stolen() - recentUse) / 4;
+    cores = examination.cores();
+    recentUse += (cores.used() + cores.denied() - recentUse) / 4;
     boolean isStarved =
         cores.used() < STARVED_BELOW
             && wait >= BEHIND
-            && (cores.stolen() >= STOLEN_FROM || !examination.isCatchingUp());
+            && (cores.denied() >= DENIED_FROM || !examination.isCatchingUp());
     starvedLooks = (starvedLooks << 1 | (isStarved ? 1 : 0)) & LAST_LOOKS_AT_CORES;
     stalledLooks =
         starvedLooks == 0 ? 0 : stalledLooks << 1 | (isStarved && wait >= STALLED ? 1 : 0);
+  }
+
+  /** Between the last two looks. Thread-safe. */
+  Examination.Cores cores() {
+    return cores;
   }
 
   /** Whether it has long been too far behind to serve its clients, and still is. */
