@@ -47,7 +47,7 @@ The checkers, the fault run and the upgrade ran on `54a149f2`, on cores of their
 
 The whole suite then ran on an idle machine, at `502e04f6`: 4,912 tests passed, and two failed. One was that flood. In 14 more runs of it the spam was passed once, and all of it came. The other is the new scenario `expiry`, which is open as [S2576](bugs/S2576-an-erased-early-post-comes-back.md).
 
-`rejoined` failed once in each run of the chat's checker. Both times a lost `gap` for the ended stay came just before the `left`, so the client was told. That gap has the client's own position, and the rule credits only one that moves it. `ae0fa7da` failed it three times in the same way. Either the gap should have the stay's end, or the rule is wrong. Neither has been changed.
+`rejoined` failed once in each run of the chat's checker. Both times a lost `gap` for the ended stay came just before the `left`, so the client was told. That gap has the client's own position, and the rule credits only one that moves it. `ae0fa7da` failed it three times in the same way. The rule was wrong ([W2880](bugs/W2880-the-checker-overlooks-an-open-gap.md)).
 
 A whole run of the suite at a load of 120 to 210 failed five classes on time or lost names: `FaultRunTest`, `CrowdOfOffersTest`, `RollingRestartTest`, `BenchTest` and `BusyNodeTest`. All passed on cores of their own, and that is O4. On such cores `MovingTest` also failed once, and a chat's checker saw closes 31.8 s after `interrupted` at `ae0fa7da`. Neither is traced. Nor is one silence of 6.8 s on a starved node, from before such nodes lapsed sooner.
 

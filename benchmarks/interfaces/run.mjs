@@ -30,10 +30,12 @@ function token(sub, alg = "RS256", claims = {}) {
   return `${signed}.${sign("sha256", signed, {key: keys[alg].privateKey, dsaEncoding: "ieee-p1363"}).toString("base64url")}`;
 }
 
-async function api(method, path, body) {
-  const call = request(`http://127.0.0.1:8181/v1${path}`, {method, headers: {authorization: `Bearer ${apiKey}`}});
+async function api(method, path, body, condition = {}) {
+  const headers = {authorization: `Bearer ${apiKey}`, ...condition};
+  const call = request(`http://127.0.0.1:8181/v1${path}`, {method, headers});
   const [response] = await once(call.end(JSON.stringify(body)), "response");
   const answer = await text(response);
+  if (response.statusCode === 428) return api(method, path, body, {"if-match": response.headers.etag});
   assert.ok(response.statusCode < 300, answer);
   return answer && JSON.parse(answer);
 }

@@ -504,7 +504,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [T682](T682-a-stamp-ahead-stops-the-size-limit.md). A key that was stamped ahead stops the size limit
 - [T683](T683-expired-keys-are-read-back.md). Keys that have long expired are read back
 - [W690](W690-a-removed-user-is-not-out.md). A removed user goes on reading and posting
-- [W691](W691-an-abandoned-request-undoes-a-removal.md). An abandoned request to the server API undoes a later one (*open*)
+- [W691](W691-an-abandoned-request-undoes-a-removal.md). An abandoned request to the server API undoes a later one
 - [W692](W692-left-overtakes-posts.md). `left` overtakes posts
 - [W693](W693-left-comes-without-the-posts-or-a-gap.md). A client that was away gets `left` with neither its posts nor a gap
 - [W694](W694-a-short-membership-is-never-told.md). A client is told nothing of a room that its user joined and left while it was away
@@ -675,7 +675,8 @@ Those marked *open* are not, or not wholly, fixed.
 - [D1161](D1161-a-durable-kind-hides-disks-in-doubt.md). With a durable kind, `status` and `down` overlook disks in doubt
 - [W1162](W1162-needless-gaps-after-a-zone-is-lost.md). While three nodes are away, a returning client gets a needless gap
 - [W1220](W1220-a-wrong-clock-hides-a-stay.md). One wrong clock hides a stay from a returning client
-- [W1240](W1240-a-tag-from-the-future-always-matches.md). A tag from the future always matches (*open*)
+- [W1240](W1240-a-tag-from-the-future-always-matches.md). A tag from the future always matches
+- [W2880](W2880-the-checker-overlooks-an-open-gap.md). The chat's checker overlooks a gap that moves nothing
 - [W1221](W1221-an-upgrade-hides-a-removed-stay.md). After an upgrade, a stay that ended by a removal is skipped in silence (*open*)
 - [W1222](W1222-a-gap-at-a-position-of-no-epoch.md). A gap at a position of no epoch makes a durable room seem to change its epoch
 - [W1223](W1223-the-last-posts-of-a-stay-never-come.md). The last posts of a stay never come while agreed reads are stuck

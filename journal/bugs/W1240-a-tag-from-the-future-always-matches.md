@@ -10,5 +10,6 @@
 
 **Test.** `ProxiedChangeTest#aTagThatThisUserNeverHadUndoesNoRemoval`.
 
-**What remains.** A tag names neither its user nor its room, so another's tag that is no higher than this user's version is taken for that version.
-That is a known issue, and `ProxiedChangeTest#norDoesAnothersTagOfTheSameVersion` is marked for it.
+**Second fix.** Another's tag that was no higher than this user's version was still taken for that version. After `finalize`, a hash of the user and the room is mixed into a tag's era (`MemberTags`). A foreign tag then reads as one of another era, and so counts as `"0"`. The shape of tags stays, and one that a backend has kept from before costs one 412.
+
+**Test.** `MemberTagsTest#theTagOfAnotherUserOrRoomUndoesNoRemoval`.

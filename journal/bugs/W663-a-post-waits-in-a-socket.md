@@ -23,3 +23,5 @@ A frame may also be held up on its way. So each client gets `DatedPings`, and wh
 **The limit.** A retry that brings no position and outlasts its post is published again. That is beyond the promise, and stands among the README's limits. To refuse every keyed request without a position would break today's backends.
 
 **Still open.** What is left is a known issue, and `RetryKeysTest#norIsOneWithoutAPositionPublishedAgain` is marked for it.
+
+**Why the cure of [W691](W691-an-abandoned-request-undoes-a-removal.md) does not carry over.** A user's record keeps a mark for each membership, so a node can tell which requests could undo something, and the first addition stays one request. A room that has dropped a key has no such mark. Take one run in which a proxy holds a keyed post until its repeat has expired, and another in which the expired post had a different key. The node has the same disks and gets the same bytes in both. So it must either keep every key for ever, or refuse *every* keyed post without a position. Sparing the rooms that have dropped nothing would not do, since a room that was erased or has forgotten its epoch looks like a new one. That price is a second request for each post of each backend, against a hold of over an hour by default. A sender that will pay it can already, with `after`.

@@ -18,7 +18,10 @@ A pipelined request was at first dated too late in two ways. If it began in one 
 
 To demand a tag of every request would have closed the bug, and deleted `Arrivals`. It would also have broken every backend, and added a round trip to each change. The 428 breaks only backends that let removed users back in, which is where a mistake gives rights away.
 
-**What is open.** All of it needs a proxy that hides the close, and a request without `If-Match` that was held whole or whose first bytes came under 500 ms ago. Dates err on the early side, so without that margin a `DELETE` that follows a `PUT`'s answer on another connection would often get 503.
+**What that left.** A held `DELETE` without a tag undid a later `PUT` or join, and a held `PUT` the user's own leave. The chat's checker met that in most runs.
 
-- A `DELETE` can undo a later `PUT` or join.
-- A `PUT` can undo the user's own later leave, or a removal that 1,000 later removals of that user have pushed out of its record.
+**Third fix.** Once the cluster speaks wire version 10, a request without a tag counts as one with `"0"`. So it is carried out only if it alters nothing, or if nothing has ever touched that membership. Otherwise it gets 428 and the tag. The dating stays for the time before `finalize`, in which backends of 0.1.0 must work unchanged.
+
+**Test.** `MemberTagsTest`, and the checker's rule `held`. `ProxiedChangeTest` now runs before `finalize`.
+
+**Cost.** A removal takes two requests, unless the backend has kept the last tag. So does a first addition of a user who has left over 1,000 rooms, since its oldest marks are gone. A backend that ignores a 428 no longer removes anybody, so that is a step of the upgrade.

@@ -68,11 +68,12 @@ export async function request(i, method, path, body, ms = 40000, tag) {
     return {status: r.status, offered: r.headers.get("etag") ?? undefined, ...(text ? JSON.parse(text) : {})};
   } catch (e) { return {status: 0, message: String(e.cause ?? e)}; }
 }
-export async function api(i, method, path, body, ms = 40000, tag) {
+export async function api(i, method, path, body, ms = 40000, tag, isInsisting = false) {
   const {offered, ...r} = await request(i, method, path, body, ms, tag);
-  // An erasure or a change of retention goes on until it has its last answer.
-  if (path.includes("/members/") ? setUp.undoesRemovals && r.status === 428 : offered || r.status === 202)
-    return api(setUp.isBalanced ? nextRunning(i) : i, method, path, body, r.status === 202 ? Math.max(ms, 30000) : ms, offered ?? tag);
+  // A request that needs a tag goes on until it has its last answer, but undoes a removal only if the case wants that.
+  const asksForTag = r.reason === "needs_tag" || r.reason === "removed" && setUp.undoesRemovals || r.status === 412 && isInsisting;
+  if (path.includes("/members/") ? asksForTag : offered || r.status === 202)
+    return api(setUp.isBalanced ? nextRunning(i) : i, method, path, body, r.status === 202 ? Math.max(ms, 30000) : ms, offered ?? tag, true);
   return r;
 }
 export async function must(...a) {

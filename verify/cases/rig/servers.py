@@ -10,11 +10,12 @@ class Server(operations.Node):
         out = open(f'{r.dir}/{s.name}.log', 'a')
         s.p = sp.Popen([(checkout or r.checkout) + '/bin/tidewire', 'serve', s.file, '--listen', f'127.0.0.1:{8080 + s.i}', '--api', f'127.0.0.1:{8180 + s.i}', *r.options], cwd=r.dir, stdout=out, stderr=out,
             env={**os.environ, **r.env, 'TROUPE_PREBUILT': '1', 'JAVA_OPTS': ' '.join(getattr(r, 'server_jvm', operations.JVM[1:] + ['-Xmx600m']) + [f'-Djava.io.tmpdir={r.dir}'])})
-    def http(s, port, method, path, body=None):
+    def http(s, port, method, path, body=None, tag=None):
         c = http.client.HTTPConnection('127.0.0.1', port + s.i, timeout=30)
-        try: c.request(method, path, body and json.dumps(body), {'Authorization': 'Bearer ' + KEY}); a = c.getresponse(); return a.status, a.read()
+        try: c.request(method, path, body and json.dumps(body), {'Authorization': 'Bearer ' + KEY, **({'If-Match': tag} if tag else {})}); a = c.getresponse(); text = a.read()
         except (OSError, http.client.HTTPException) as e: return 0, e
         finally: c.close()
+        return s.http(port, method, path, body, a.getheader('ETag')) if '/members/' in path and b'"needs_tag"' in text else (a.status, text)
     def ready(s, secs=60):
         end = time.time() + secs
         while not s.up and time.time() < end: s.up = s.http(8080, 'GET', '/ready')[0] == 200; time.sleep(.2)

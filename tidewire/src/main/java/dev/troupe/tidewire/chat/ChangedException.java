@@ -8,9 +8,11 @@ public final class ChangedException extends RuntimeException {
 
   private final long era;
   private final long number;
+  private final boolean isRemoved;
 
-  public ChangedException(String message, Version current) {
-    super(message);
+  public ChangedException(Version current, boolean isRemoved) {
+    super("The request would undo a change of the membership that its sender has not seen");
+    this.isRemoved = isRemoved;
     era = current.era();
     number = current.number();
   }
@@ -18,5 +20,10 @@ public final class ChangedException extends RuntimeException {
   /** The membership's last change. If the request still holds, repeat it with this as its base. */
   public Version current() {
     return new Version(era, number);
+  }
+
+  /** Whether the user is out of the room by a removal. */
+  public boolean isRemoved() {
+    return isRemoved;
   }
 }

@@ -25,7 +25,9 @@ class LateQuestionTest {
             .awaitReady(PATIENCE)) {
       Node blind =
           StagedRecords.changing(
-              node, "read", _ -> CompletableFuture.failedFuture(new TimeoutException()));
+              Unfinalized.of(node),
+              "read",
+              _ -> CompletableFuture.failedFuture(new TimeoutException()));
       Backend backend =
           new Chat(Detour.of(Node.class, blind, "nanoTime", this::readClock), RestartLimit.DEFAULT)
               .backend();

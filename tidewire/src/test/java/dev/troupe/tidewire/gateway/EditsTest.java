@@ -211,7 +211,7 @@ class EditsTest {
             "k"));
     await().atMost(PATIENCE).until(() -> SLOW.containsKey("slow edit"));
 
-    api.call("DELETE", "/v1/rooms/banned/members/fay");
+    api.erase("/v1/rooms/banned/members/fay");
     pass("slow edit");
 
     assertThat(type(fay.answerTo(900))).isEqualTo("refused");

@@ -126,7 +126,7 @@ class RightsFaultsTest {
         try (var impatient = new Socket("127.0.0.1", anApi().uri().getPort())) {
           impatient.getOutputStream().write((head + "\r\n").getBytes(US_ASCII));
         }
-        Thread.sleep(600); // A younger request may win; see W691.
+        Thread.sleep(600);
         insist("PUT", member, "");
         if (conduct != Conduct.MISSES_THE_WHOLE_STAY) {
           client.readUpTo("live");
@@ -178,9 +178,13 @@ class RightsFaultsTest {
     private void insist(String method, String target, String body) {
       soon(
           method + " " + target,
-          () ->
-              new ApiCaller(anApi().uri(), "Bearer " + KEY).call(method, target, body).status()
-                  < 300);
+          () -> {
+            var api = new ApiCaller(anApi().uri(), "Bearer " + KEY);
+            var first = api.call(method, target, body);
+            return (first.status() == 428 ? api.callIf(first.tag(), method, target) : first)
+                    .status()
+                < 300;
+          });
     }
 
     private ServerApi anApi() {

@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Changes one membership for the deployment.
  *
- * <p>Invariant: it takes a new {@linkplain Intent#base base} only while its sender surely waits, or
- * if that undoes nothing that was done since the request arrived. A proxy may hide that the sender
- * of an HTTP request has given it up, and even when it was sent. So such a request never undoes a
- * removal unless it brings its own base.
+ * <p>Invariant: it takes a new {@linkplain Intent#base base} only while its sender surely waits. A
+ * proxy may hide that the sender of an HTTP request has given it up, and even when it was sent. So
+ * such a request undoes no change unless it brings its own base. Only {@link Sender.Unseen} is
+ * spared that, as far as a node can date it.
  */
 public final class Enrolment implements Behavior<Enrolment.Try> {
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
@@ -57,7 +57,13 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
     /** It ends the result when it no longer waits. */
     record Waiting() implements Sender {}
 
-    /** It may have gone unnoticed. Its request came no earlier than that. */
+    /** It may have gone unnoticed, and has seen no change. */
+    record Untagged() implements Sender {}
+
+    /**
+     * The same, until the upgrade from 0.1.0 is finalized. Its request came no earlier than that,
+     * and undoes neither a removal nor what was done since.
+     */
     record Unseen(long arrivedAt) implements Sender {}
 
     /** It has seen that change, and wants to undo no later one. */
@@ -141,7 +147,9 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
 
   /** That spares a removal the try that would only be stale. */
   private void beginAt(Context<Try> self, Stays stays) {
-    if (!(sender instanceof Sender.Unseen(long arrivedAt))
+    if (sender instanceof Sender.Untagged && stays.open().get(room) instanceof Stay stay) {
+      needsEnd = stay.touched() == 0; // Otherwise it only fetches the tag.
+    } else if (!(sender instanceof Sender.Unseen(long arrivedAt))
         || enrolments.node().nanoTime() - arrivedAt <= PROMPT) {
       base = stays.asBase();
       needsEnd =
@@ -254,16 +262,8 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
 
   private void onStale(Context<Try> self, Verdict.Stale stale) {
     switch (sender) {
-      case Sender.Conditional _ ->
-          refuse(
-              new ChangedException(
-                  "The membership has changed since that tag. If the request still holds, send it with the new one",
-                  stale.touched()));
-      case Sender.Unseen _ when stale.isRemoved() && kind != Kind.LEAVE ->
-          refuse(
-              new ChangedException(
-                  "The user was removed from this room. To undo that, send the ETag of this answer as If-Match",
-                  stale.touched()));
+      case Sender.Conditional _, Sender.Untagged _ -> refuse(changed(stale));
+      case Sender.Unseen _ when stale.isRemoved() && kind != Kind.LEAVE -> refuse(changed(stale));
       case Sender.Unseen(long arrivedAt)
           when enrolments.node().nanoTime() - arrivedAt
               > Math.max(PROMPT, stale.unopposedFor()) -> {
@@ -281,6 +281,10 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
         prepare(self);
       }
     }
+  }
+
+  private static ChangedException changed(Verdict.Stale stale) {
+    return new ChangedException(stale.touched(), stale.isRemoved());
   }
 
   /** A refusal says that the request has had no effect. */
