@@ -28,6 +28,7 @@ final class LogContext {
   final RetentionTerms retention;
   private final HolderProtocol holding;
   final ReminderClock reminderClock;
+  final Settling settling;
   final int copies;
   final Duration abandonedAfter;
   final LongAdder saves = new LongAdder();
@@ -50,6 +51,7 @@ final class LogContext {
     this.protocol = protocol;
     this.holding = holding;
     holder = holding.holder;
+    settling = new Settling(holder);
     retention = holding.retention;
     reminderClock = new ReminderClock(engine, holding);
   }

@@ -42,6 +42,8 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
   private long recoveredVersion;
   private long freeBytes = Long.MAX_VALUE;
   private long payloadBytesRead;
+  private long rowBytesWritten;
+  private long journalBytesWritten;
   private long memoryBytes = super.memoryBytes();
   private IntConsumer onWritten = _ -> {};
   private Runnable onRow = () -> {};
@@ -80,6 +82,7 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
       public void write(int segment, int offset, ByteBuffer sectors) {
         int bytes = sectors.remaining();
         super.write(segment, offset, sectors);
+        journalBytesWritten += bytes;
         onRow.run();
         onWritten.accept(bytes);
       }
@@ -153,6 +156,7 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
       cache.commit(changes);
       written.putAll(changes);
       changes.forEach((_, _) -> onRow.run());
+      changes.forEach((_, value) -> rowBytesWritten += value == null ? 0 : value.length);
       changes.forEach((_, value) -> onWritten.accept(value == null ? 0 : value.length));
     }
 
@@ -194,6 +198,15 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
   /** How much has been read from its volumes so far. */
   public long payloadBytesRead() {
     return payloadBytesRead;
+  }
+
+  /** What its table has been given so far. A real one writes that three or four times. */
+  long rowBytesWritten() {
+    return rowBytesWritten;
+  }
+
+  long journalBytesWritten() {
+    return journalBytesWritten;
   }
 
   /** From now on it says so, or not. */

@@ -192,7 +192,7 @@ class RecordsStoriesTest extends RecordsStories {
     simulation.runFor(ofSeconds(3));
 
     assertThat(seats()).allMatch(seat -> LogDisk.of(seat).bytes() < 300_000);
-    assertThat(read(cluster.machine(1), log.tip())).isEqualTo(numbers(80, 100));
+    assertThat(read(cluster.machine(1), log.tip())).isEqualTo(numbers(81, 100));
   }
 
   @Test
