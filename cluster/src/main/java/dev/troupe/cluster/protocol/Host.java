@@ -56,11 +56,19 @@ public interface Host<M> {
 
   /**
    * Busy streams flush whenever {@link #nanoTime} is a multiple of this. So whoever gathers
-   * messages anyway should send them just before. It is 0 while most streams flush at once.
-   * Thread-safe.
+   * messages anyway should begin its batch then, and {@link #holdBeat}. It is 0 while most streams
+   * flush at once. Thread-safe.
    */
   default long beatNanos() {
     return 0;
+  }
+
+  /**
+   * Has the flushes that fall due from {@code beatAt} on wait until the result is run, or else
+   * {@code until} then. Both calls are thread-safe.
+   */
+  default Runnable holdBeat(long beatAt, long until) {
+    return () -> {};
   }
 
   /** For the answers to a message that has just come. */

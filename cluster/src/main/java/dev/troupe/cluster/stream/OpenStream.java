@@ -69,14 +69,20 @@ final class OpenStream implements Stream {
   private boolean isWarned;
 
   OpenStream(
-      Member peer, long number, Carrier carrier, Network network, Budget budget, Owner owner) {
+      Member peer,
+      long number,
+      Carrier carrier,
+      Network network,
+      Budget budget,
+      BeatHolds holds,
+      Owner owner) {
     this.peer = peer;
     this.number = number;
     this.carrier = carrier;
     this.network = network;
     this.budget = budget;
     this.owner = owner;
-    pacer = new Pacer(network, this::bytesPassed, this::flushIfNeeded);
+    pacer = new Pacer(network, holds, this::bytesPassed, this::flushIfNeeded);
     answeredAt = network.nanoTime();
     pings = new Pings(answeredAt);
     for (Lane lane : LANES) {

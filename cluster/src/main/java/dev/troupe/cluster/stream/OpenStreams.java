@@ -21,6 +21,8 @@ import org.slf4j.LoggerFactory;
 final class OpenStreams implements OpenStream.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(OpenStreams.class);
 
+  final BeatHolds holds;
+
   private final StreamSettings settings;
   private final Network network;
   private final Budget budget;
@@ -36,6 +38,7 @@ final class OpenStreams implements OpenStream.Owner {
     this.settings = settings;
     this.network = network;
     this.budget = new Budget(settings);
+    this.holds = new BeatHolds(network);
   }
 
   void serve(Channel channel, Function<Stream, Receiver> opened) {
@@ -54,7 +57,7 @@ final class OpenStreams implements OpenStream.Owner {
   }
 
   void open(Member peer, long number, Carrier carrier) {
-    var stream = new OpenStream(peer, number, carrier, network, budget, this);
+    var stream = new OpenStream(peer, number, carrier, network, budget, holds, this);
     if (streams.putIfAbsent(peer.name(), stream) != null) {
       throw new IllegalStateException("a stream to " + peer.name() + " is still open");
     }

@@ -56,6 +56,7 @@ final class Pacer {
   private final LongSupplier bytesPassed;
   private final Runnable flush;
   private final Runnable step = this::step;
+  private final Runnable onTheBeat;
 
   /** Stays set while on the beat, so that senders have no thread to wake. */
   private final AtomicBoolean stepComing = new AtomicBoolean();
@@ -76,10 +77,11 @@ final class Pacer {
    * @param bytesPassed the stream's total, in both directions
    * @param flush runs on the network's thread, also when there may be nothing to do
    */
-  Pacer(Network network, LongSupplier bytesPassed, Runnable flush) {
+  Pacer(Network network, BeatHolds holds, LongSupplier bytesPassed, Runnable flush) {
     this.network = network;
     this.bytesPassed = bytesPassed;
     this.flush = flush;
+    onTheBeat = () -> holds.whenFree(step);
     tickedAt = network.nanoTime();
   }
 
@@ -117,7 +119,7 @@ final class Pacer {
     }
     if (onBeat) {
       // All streams share the beat, and with it one wake-up.
-      network.schedule(beat - Math.floorMod(network.nanoTime(), beat), step);
+      network.schedule(beat - Math.floorMod(network.nanoTime(), beat), onTheBeat);
     } else {
       stepComing.set(false);
     }

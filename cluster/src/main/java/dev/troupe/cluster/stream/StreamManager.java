@@ -63,6 +63,11 @@ public final class StreamManager implements Streams {
   }
 
   @Override
+  public Runnable holdBeat(long beatAt, long until) {
+    return openStreams.holds.hold(beatAt, until);
+  }
+
+  @Override
   public boolean areOnBeat() {
     return areOnBeat;
   }

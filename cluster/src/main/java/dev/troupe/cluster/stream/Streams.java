@@ -12,6 +12,11 @@ public interface Streams {
     return 0;
   }
 
+  /** See {@link dev.troupe.cluster.protocol.Host#holdBeat}. */
+  default Runnable holdBeat(long beatAt, long until) {
+    return () -> {};
+  }
+
   /** Whether most streams keep to the beat, which shows that few senders wait for each answer. */
   default boolean areOnBeat() {
     return false;

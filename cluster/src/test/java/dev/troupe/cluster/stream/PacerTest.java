@@ -15,7 +15,8 @@ class PacerTest implements Network {
   private long now;
   private long flushes;
   private boolean isRecovering;
-  private final Pacer pacer = new Pacer(this, () -> now, () -> flushes++);
+  private final BeatHolds holds = new BeatHolds(this);
+  private final Pacer pacer = new Pacer(this, holds, () -> now, () -> flushes++);
 
   @Test
   void aRecoveryMakesFewPacketsOfManyFramesAndOnlyWhileItLasts() {
@@ -28,6 +29,44 @@ class PacerTest implements Network {
     isRecovering = false;
     var _ = flushesOfAFrameEachMillisecond(300);
     assertThat(flushesOfAFrameEachMillisecond(100)).isEqualTo(100);
+  }
+
+  @Test
+  void aHeldBeatFlushesOnceItIsReleasedAndTheNextKeepsItsTime() {
+    Runnable release = holdTheNextBeatFor(4);
+
+    assertThat(flushesOfAFrameEachMillisecond(6)).isZero();
+    release.run();
+    assertThat(flushesOfAFrameEachMillisecond(1)).isOne();
+    assertThat(flushesOfAFrameEachMillisecond(2)).isZero();
+    assertThat(flushesOfAFrameEachMillisecond(1)).isOne();
+  }
+
+  @Test
+  void holdsThatAreNeverReleasedCostNoBeat() {
+    var _ = holdTheNextBeatFor(4);
+    for (int beat = 2; beat <= 10; beat++) {
+      long at = now + 5 * beat * Timing.MILLISECOND;
+      var _ = holds.hold(at, at + 4 * Timing.MILLISECOND);
+    }
+
+    assertThat(flushesOfAFrameEachMillisecond(54)).isEqualTo(10);
+  }
+
+  @Test
+  void holdsThatOverlapPutNoFlushOffForEver() {
+    var _ = holdTheNextBeatFor(4);
+    var _ = holds.hold(now + 6 * Timing.MILLISECOND, now + 100 * Timing.MILLISECOND);
+
+    assertThat(flushesOfAFrameEachMillisecond(9)).isOne();
+  }
+
+  /** That is in 5 ms. */
+  private Runnable holdTheNextBeatFor(int millis) {
+    isRecovering = true;
+    var _ = flushesOfAFrameEachMillisecond(200);
+    long at = now + 5 * Timing.MILLISECOND;
+    return holds.hold(at, at + millis * Timing.MILLISECOND);
   }
 
   private long flushesOfAFrameEachMillisecond(int millis) {

@@ -1,7 +1,7 @@
 package dev.troupe.log.holder;
 
 import dev.troupe.cluster.protocol.Host;
-import dev.troupe.log.time.BeatLead;
+import dev.troupe.log.time.BeatBatches;
 import dev.troupe.log.time.LogTiming;
 import java.time.Duration;
 import java.util.Queue;
@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * seat and a sync there. It is a token bucket: what was sent earns a pause. A quiet node never
  * waits, and one with many peers waits longer, which bounds its packets.
  *
- * <p>While the streams keep to a long beat, it begins one batch {@linkplain BeatLead for each}.
+ * <p>While the streams keep to a long beat, it begins one batch {@linkplain BeatBatches for each}.
  */
 final class GroupCommit {
   private static final long NANOS_A_MESSAGE = 200_000;
@@ -29,12 +29,12 @@ final class GroupCommit {
   private final AtomicBoolean isDue = new AtomicBoolean();
   private long pausedUntil;
 
-  private final BeatLead lead;
+  private final BeatBatches beats;
 
   GroupCommit(Host<?> host) {
     this.host = host;
     pausedUntil = host.nanoTime();
-    lead = new BeatLead(host::beatNanos, 100, 0.5);
+    beats = new BeatBatches(host::beatNanos, host::holdBeat);
   }
 
   /** Thread-safe. */
@@ -56,15 +56,10 @@ final class GroupCommit {
                 LogTiming.GROUP_COMMIT.toNanos());
   }
 
-  /** All messages that were due have left. */
-  void onFlushed() {
-    lead.onEnded(host.nanoTime());
-  }
-
   private void awaitPause() {
     long now = host.nanoTime();
-    if (lead.applies()) {
-      host.schedule(Duration.ofNanos(lead.planNext(now) - now), this::beginOnTheBeat);
+    if (beats.applies()) {
+      host.schedule(Duration.ofNanos(beats.planNext(now) - now), this::beginOnTheBeat);
     } else if (pausedUntil - now > 0) {
       host.schedule(Duration.ofNanos(pausedUntil - now), this::begin);
     } else {
@@ -75,10 +70,12 @@ final class GroupCommit {
   /** It stays due while steps come, so nobody has to wake its thread. */
   private void beginOnTheBeat() {
     if (waiting.isEmpty()) {
+      beats.skip();
       begin();
     } else {
-      lead.onBegun();
+      beats.onBegun();
       runSome();
+      host.execute(() -> beats.onEnded(host.nanoTime())); // After the step that sends.
       awaitPause();
     }
   }

@@ -16,7 +16,6 @@ import dev.troupe.log.wire.LogMessage;
 import dev.troupe.log.wire.LogMessage.Answers;
 import dev.troupe.log.wire.Verdict;
 import dev.troupe.process.NodeId;
-import java.time.Duration;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -30,9 +29,6 @@ public final class HolderProtocol implements Protocol<LogMessage> {
 
   /** In commits. The spare must later ask three homes whether they have it, and delete it. */
   private static final int COST_OF_A_HEDGE = 10;
-
-  /** What follows from an answer waits for the beat, so a nap then delays it little. */
-  private static final long SHORTEST_BEAT_FOR_NAPS = Duration.ofMillis(5).toNanos();
 
   public final LogHolder holder;
   public final RetentionTerms retention;
@@ -59,11 +55,6 @@ public final class HolderProtocol implements Protocol<LogMessage> {
   /** Whether a seat wants no more records. Thread-safe. */
   void onSpace(NodeId seat, boolean isFull) {
     host.execute(() -> holder.onSpace(seat, isFull));
-  }
-
-  @Override
-  public boolean mayNap() {
-    return host.beatNanos() >= SHORTEST_BEAT_FOR_NAPS;
   }
 
   @Override

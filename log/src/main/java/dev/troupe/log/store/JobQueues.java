@@ -1,7 +1,7 @@
 package dev.troupe.log.store;
 
 import dev.troupe.log.store.Job.Result;
-import dev.troupe.log.time.BeatLead;
+import dev.troupe.log.time.BeatBatches;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * with all live work.
  *
  * <p>Many small batches cost more than their commits. So a busy store gathers those for a moment,
- * or {@linkplain BeatLead until their answers can leave}.
+ * or {@linkplain BeatBatches until their answers can leave}.
  */
 final class JobQueues {
   private static final int BATCH_JOBS = 4096;
@@ -44,7 +44,7 @@ final class JobQueues {
 
   private final List<Queue> queues = Arrays.stream(JobPriority.values()).map(Queue::new).toList();
   private final LongSupplier nanoTime;
-  private final BeatLead lead;
+  private final BeatBatches beats;
 
   /** Commits that have yet to join their queue. They are handed in without the lock. */
   private final ConcurrentLinkedQueue<Job<Heads, ?>> offered = new ConcurrentLinkedQueue<>();
@@ -62,8 +62,8 @@ final class JobQueues {
   /** Commits alone begin no batch before then. */
   private long gathersUntil;
 
-  JobQueues(LongSupplier nanoTime, LongSupplier beatNanos) {
-    lead = new BeatLead(beatNanos, 10, 1);
+  JobQueues(LongSupplier nanoTime, BeatBatches beats) {
+    this.beats = beats;
     this.nanoTime = nanoTime;
     gathersUntil = pausedUntil = lastBatchAt = nanoTime.getAsLong();
     lastCommitAt = lastBatchAt - QUIET_AFTER_NANOS;
@@ -181,20 +181,23 @@ final class JobQueues {
   synchronized @Nullable Offer nextOffer() {
     long now = nanoTime.getAsLong();
     List<Queue> ready = ready(now);
-    if (ready.isEmpty() || gathers(ready, now)) {
+    if (gathers(ready, now)) {
+      return null;
+    }
+    if (ready.isEmpty()) {
+      beats.skip();
       return null;
     }
     List<Slice> slices = ready.stream().map(queue -> sliceOf(queue, now)).toList();
     lastBatchAt = now;
     int commits = queueOf(JobPriority.COMMIT).jobs.size();
-    if (!lead.applies()) {
+    if (!beats.applies()) {
       gathersUntil = now + Math.min(commits * GATHERING_NANOS_A_JOB, LONGEST_GATHERING_NANOS);
     } else if (now - gathersUntil >= 0) {
-      if (commits > 0
-          && queueOf(JobPriority.COMMIT).jobs.element().job().since - gathersUntil < 0) {
-        lead.onBegun();
+      if (commits > 0) {
+        beats.onBegun();
       }
-      gathersUntil = lead.planNext(now);
+      gathersUntil = beats.planNext(now);
     }
     return new Offer(slices);
   }
@@ -202,7 +205,7 @@ final class JobQueues {
   /** The answers to the last batch's commits are on their way. */
   synchronized void onAnswered(Offer offer) {
     long now = nanoTime.getAsLong();
-    lead.onEnded(now);
+    beats.onEnded(now);
     if (offer.hasCommits()) {
       limit.onBatch(now - lastBatchAt, offer.isFull);
     }

@@ -18,10 +18,12 @@ class GroupCommitTest {
   private static final long MILLI = 1_000_000;
   private static final long BEAT = 5 * MILLI;
 
-  private record Timer(long at, Runnable task) {}
+  private record Timer(long at, long number, Runnable task) {}
 
   private final PriorityQueue<Timer> timers =
-      new PriorityQueue<>(Comparator.comparingLong(Timer::at));
+      new PriorityQueue<>(Comparator.comparingLong(Timer::at).thenComparingLong(Timer::number));
+  private final List<Long> heldFor = new ArrayList<>();
+  private long timersMade;
   private long beat = BEAT;
   private long now = -7_654_321;
   private final GroupCommit groups = new GroupCommit(host());
@@ -29,18 +31,13 @@ class GroupCommitTest {
   /** A node among thirty, whose batches take so many microseconds to send. */
   @ParameterizedTest
   @ValueSource(ints = {50, 400, 1_500})
-  void aBusyNodesBatchesAreSentJustBeforeEachBeat(int micros) {
-    List<Long> sentAt = new ArrayList<>();
-    for (int batch = 0; batch < 1_300; batch++) {
+  void eachBeatOfABusyNodeWaitsUntilOneBatchIsSentAndNoLonger(int micros) {
+    for (int batch = 0; batch < 1_001; batch++) {
       commit(29, micros * 1_000L);
-      sentAt.add(now);
     }
 
-    List<Long> steady = sentAt.subList(300, 1_300);
-    assertThat(steady)
-        .filteredOn(at -> BEAT - Math.floorMod(at - 1, BEAT) <= MILLI / 5)
-        .hasSizeGreaterThan(980);
-    assertThat(steady.getLast() - steady.getFirst()).isBetween(998 * BEAT, 1_000 * BEAT);
+    assertThat(heldFor).hasSize(1_000).containsOnly(micros * 1_000L);
+    assertThat(now).isEqualTo(999 * BEAT + micros * 1_000L);
   }
 
   @Test
@@ -57,12 +54,15 @@ class GroupCommitTest {
     var isSent = new AtomicBoolean();
     groups.add(
         () -> {
-          isSent.set(true);
-          now += nanos;
-          for (int seat = 0; seat < seats; seat++) {
-            groups.onSent(1);
-          }
-          groups.onFlushed();
+          Runnable send =
+              () -> {
+                isSent.set(true);
+                now += nanos;
+                for (int seat = 0; seat < seats; seat++) {
+                  groups.onSent(1);
+                }
+              };
+          var _ = schedule(Duration.ZERO, send);
         });
     while (!isSent.get() && timers.poll() instanceof Timer timer) {
       now = Math.max(now, timer.at());
@@ -79,14 +79,15 @@ class GroupCommitTest {
                 switch (method.getName()) {
                   case "nanoTime" -> now;
                   case "beatNanos" -> beat;
-                  case "execute" -> timers.add(new Timer(now, (Runnable) arguments[0]));
+                  case "execute" -> schedule(Duration.ZERO, (Runnable) arguments[0]);
+                  case "holdBeat" -> (Runnable) () -> heldFor.add(now - (long) arguments[0]);
                   case "schedule" -> schedule((Duration) arguments[0], (Runnable) arguments[1]);
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
   }
 
   private Host.Scheduled schedule(Duration delay, Runnable task) {
-    var timer = new Timer(now + delay.toNanos(), task);
+    var timer = new Timer(now + delay.toNanos(), timersMade++, task);
     timers.add(timer);
     return () -> timers.remove(timer);
   }

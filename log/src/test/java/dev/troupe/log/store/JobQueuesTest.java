@@ -3,6 +3,7 @@ package dev.troupe.log.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.log.store.JobQueues.Offer;
+import dev.troupe.log.time.BeatBatches;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.disk.MemoryStorage;
 import java.util.ArrayList;
@@ -21,7 +22,9 @@ class JobQueuesTest {
   private final Map<JobPriority, Long> used = new EnumMap<>(JobPriority.class);
   private long now;
   private long beat;
-  private final JobQueues queues = new JobQueues(() -> now, () -> beat);
+  private final List<Long> heldFor = new ArrayList<>();
+  private final JobQueues queues =
+      new JobQueues(() -> now, new BeatBatches(() -> beat, (at, _) -> () -> heldFor.add(now - at)));
   private int failed;
 
   @Test
@@ -38,21 +41,41 @@ class JobQueuesTest {
   }
 
   @Test
-  void whileTheStreamsKeepToABeatOneBatchEndsJustBeforeEach() {
+  void whileTheStreamsKeepToABeatEachWaitsForOneBatchAndNoLonger() {
     beat = 5 * MILLI;
-    List<Long> endedAt = new ArrayList<>();
-    while (endedAt.size() < 1_300) {
-      add(JobPriority.COMMIT, 1, 1_500_000);
+    runBatchesOnTheBeat(1_001, 1_500_000);
+
+    assertThat(heldFor).hasSize(1_000).containsOnly(1_500_000L);
+    assertThat(now).isEqualTo(1_000 * beat + 1_500_000);
+  }
+
+  @Test
+  void theStreamsWaitForNoBatchThatHasNothingToDo() {
+    beat = 5 * MILLI;
+    runBatchesOnTheBeat(1, MILLI);
+    now += queues.gathering().toNanos();
+
+    assertThat(queues.nextOffer()).isNull();
+    assertThat(heldFor).containsExactly(0L);
+  }
+
+  @Test
+  void theStreamsDoNotWaitForADiskWhileItIsSlow() {
+    beat = 5 * MILLI;
+    runBatchesOnTheBeat(100, 4_500_000);
+    assertThat(heldFor).hasSizeLessThan(5);
+
+    heldFor.clear();
+    runBatchesOnTheBeat(100, MILLI);
+    assertThat(heldFor).hasSizeGreaterThan(95);
+  }
+
+  private void runBatchesOnTheBeat(int batches, long nanos) {
+    for (int i = 0; i < batches; i++) {
+      add(JobPriority.COMMIT, 1, nanos);
       now += queues.gathering().toNanos();
       runBatch();
-      endedAt.add(now);
     }
-
-    List<Long> steady = endedAt.subList(300, 1_300);
-    assertThat(steady)
-        .filteredOn(at -> beat - Math.floorMod(at - 1, beat) <= MILLI / 5)
-        .hasSizeGreaterThan(880);
-    assertThat(steady.getLast() - steady.getFirst()).isBetween(998 * beat, 1_000 * beat);
   }
 
   @Test
