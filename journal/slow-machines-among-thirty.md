@@ -8,3 +8,4 @@ One machine holds four nodes of `thirty.json`'s size, so each has three peers th
 2. Once slow nodes give up rooms, commits and clients: does the audit pass, and how far is the calm p99 above the echo's?
 3. Does `full-scale.json` pass its audit on 120 machines with durable posts?
 4. Do three nodes with a disk each carry all of `large-posts`?
+5. What does each way to shorten a post's waits gain by itself? Four local nodes showed nothing, since their leads stay short. Thirty machines of four cores have the same streams and packets.
