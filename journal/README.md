@@ -9,7 +9,7 @@ and the code that lost is in [experiments/](../experiments/README.md). [Bugs](bu
 | To learn | Read |
 | --- | --- |
 | Why the design is as it is | [Running processes](running-processes.md), [one holder for a name](one-holder-for-a-name.md), [one log for each name](one-log-for-each-name.md), [topics](topics.md) and [one record for each user](one-record-for-each-user.md) |
-| What limits the speed today | [Thirty machines for the release](thirty-machines-for-the-release.md) |
+| What limits the speed today | [Slow machines among thirty](slow-machines-among-thirty.md) |
 | How the promises are checked | [The last check](the-last-check.md), [checking from outside](checking-from-outside.md), [simulating the cluster](simulating-the-cluster.md) and [why the checks missed some bugs](why-the-checks-missed-them.md) |
 | The thresholds behind the manual's rules | [The edge cases of 0.1.0](edge-cases/0.1.0.md) |
 
@@ -76,6 +76,7 @@ and the code that lost is in [experiments/](../experiments/README.md). [Bugs](bu
 - [Heads in a table](heads-in-a-table.md): a writer that only journals, sealing and reads beside it, and how to erase a record.
 - [Volumes](volumes.md): payloads are written once beside the table, keys are read without them, and what is deleted leaves the files.
 - [A commit among thirty](a-commit-among-thirty.md): a thread for the holder, one sync for each beat, and who stands in for a slow seat.
+- [A batch sets off the beat](a-batch-sets-off-the-beat.md): the streams wait for the holder and the writer, and seven variants on thirty machines.
 - [Copies across zones](copies-across-zones.md): which disks may acknowledge a commit, and how a slow home catches up.
 - [Merging once](merging-once.md): one seat compares with all and the others with it, repairs give way on full cores, and what bounds large posts.
 - [The loops of the logs](steady-logs.md): a budget for each hedge and retry, and shares of the store.
@@ -211,7 +212,8 @@ and the code that lost is in [experiments/](../experiments/README.md). [Bugs](bu
 - [The gate with a death as a move](the-gate-with-a-death-as-a-move.md): the next runs, with the peers and the shapes.
 - [The gate at the release](the-gate-at-the-release.md): the newest runs, and what stands in the way.
 - Past runs of [the benchmark](past-benchmark-runs.md), of [the fault checks](past-fault-runs.md), and [on many machines](runs-on-many-machines.md).
-- [Thirty machines for the release](thirty-machines-for-the-release.md): the newest runs on separate machines, and what stands in the way.
+- [Thirty machines for the release](thirty-machines-for-the-release.md): six runs of 0.1.0, and two power cuts.
+- [Slow machines among thirty](slow-machines-among-thirty.md): the newest runs on separate machines, and what stands in the way.
 
 ## Runs of the checks
 

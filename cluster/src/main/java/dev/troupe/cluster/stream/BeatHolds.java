@@ -13,7 +13,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * put it off for ever.
  */
 final class BeatHolds {
-  /** A loop that reads in rounds wakes as often anyway, so an end need not wake it. */
+  /** For holds that run out. A loop that reads in rounds wakes as often anyway. */
   private static final long BETWEEN_LOOKS = Timing.MILLISECOND / 2;
 
   private static final class Hold {
@@ -34,7 +34,9 @@ final class BeatHolds {
   private final Network network;
   private final Queue<Hold> holds = new ConcurrentLinkedQueue<>();
   private final List<Runnable> waiting = new ArrayList<>();
-  private long waitingSince;
+  private volatile long waitingSince;
+  private volatile boolean isWaiting;
+  private boolean isLookDue;
 
   BeatHolds(Network network) {
     this.network = network;
@@ -42,30 +44,55 @@ final class BeatHolds {
 
   /** Returns what releases it. Any thread. */
   Runnable hold(long from, long until) {
-    dropEnded(network.nanoTime());
+    long now = network.nanoTime();
+    holds.removeIf(it -> it.isOver(now));
     var hold = new Hold(from, until);
     holds.add(hold);
-    return () -> hold.isReleased = true;
+    return () -> release(hold);
+  }
+
+  private void release(Hold hold) {
+    hold.isReleased = true;
+    if (isWaiting && !isHeld()) {
+      network.executeAtOnce(this::flushIfFree);
+    }
   }
 
   /** Runs it now, unless the beat is held. */
   void whenFree(Runnable flush) {
     if (waiting.isEmpty()) {
       waitingSince = network.nanoTime();
+      isWaiting = true; // First, so that a release sees it unless it is seen here.
       if (!isHeld()) {
+        isWaiting = false;
         flush.run();
         return;
       }
-      network.schedule(BETWEEN_LOOKS, this::look);
+      lookLater();
     }
     waiting.add(flush);
   }
 
-  private void look() {
-    if (isHeld()) {
+  private void lookLater() {
+    if (!isLookDue) {
+      isLookDue = true;
       network.schedule(BETWEEN_LOOKS, this::look);
+    }
+  }
+
+  private void look() {
+    isLookDue = false;
+    flushIfFree();
+    if (isWaiting) {
+      lookLater();
+    }
+  }
+
+  private void flushIfFree() {
+    if (isHeld()) {
       return;
     }
+    isWaiting = false;
     List<Runnable> due = List.copyOf(waiting);
     waiting.clear();
     due.forEach(Runnable::run);
@@ -79,9 +106,5 @@ final class BeatHolds {
       }
     }
     return false;
-  }
-
-  private void dropEnded(long now) {
-    holds.removeIf(it -> it.isOver(now));
   }
 }

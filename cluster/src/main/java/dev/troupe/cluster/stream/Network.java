@@ -9,11 +9,16 @@ import java.util.function.Function;
  * call of this interface or of a {@link Connection}.
  */
 public interface Network {
-  /** A monotonic clock, which goes on during a pause. */
+  /** A monotonic clock, which goes on during a pause. Any thread. */
   long nanoTime();
 
-  /** Runs a task after those already waiting. The only method that other threads call. */
+  /** Runs a task after those already waiting. Any thread. */
   void execute(Runnable task);
+
+  /** The same, and it waits for no {@linkplain #readEvery round}. */
+  default void executeAtOnce(Runnable task) {
+    execute(task);
+  }
 
   /** Whether a recovery could use any CPU that is saved. */
   default boolean isRecovering() {

@@ -108,6 +108,7 @@ public final class SharedEventLoop extends SingleThreadIoEventLoop {
 
   private volatile @Nullable SharedLoop shared;
   private volatile long period;
+  private volatile @Nullable Thread betweenRounds;
   private long nextRoundAt = System.nanoTime();
 
   SharedEventLoop(String name, IoHandlerFactory handlers) {
@@ -165,6 +166,11 @@ public final class SharedEventLoop extends SingleThreadIoEventLoop {
     period = nanos;
   }
 
+  /** Cuts the wait for the next round short. Any thread. */
+  void beginRoundNow() {
+    LockSupport.unpark(betweenRounds);
+  }
+
   /** Null if the loop is not shared. */
   @Nullable LoopThread threadInCharge() {
     return shared instanceof SharedLoop loop ? loop.threadInCharge() : null;
@@ -199,6 +205,7 @@ public final class SharedEventLoop extends SingleThreadIoEventLoop {
   private void awaitNextRound() {
     long nanos = period;
     if (nanos > 0) {
+      betweenRounds = Thread.currentThread();
       LockSupport.parkNanos(this, Math.min(nanos, nextRoundAt - System.nanoTime()));
       long now = System.nanoTime();
       nextRoundAt = now + nanos - Math.floorMod(now, nanos);

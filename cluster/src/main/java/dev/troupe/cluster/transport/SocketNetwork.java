@@ -201,6 +201,12 @@ final class SocketNetwork implements Network {
   }
 
   @Override
+  public void executeAtOnce(Runnable task) {
+    execute(task);
+    loop.beginRoundNow();
+  }
+
+  @Override
   public void schedule(long delayNanos, Runnable task) {
     loop.schedule(() -> run(task), delayNanos, NANOSECONDS);
   }

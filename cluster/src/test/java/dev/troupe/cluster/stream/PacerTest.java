@@ -37,6 +37,7 @@ class PacerTest implements Network {
 
     assertThat(flushesOfAFrameEachMillisecond(6)).isZero();
     release.run();
+    assertThat(tasks).anyMatch(it -> it.at == now);
     assertThat(flushesOfAFrameEachMillisecond(1)).isOne();
     assertThat(flushesOfAFrameEachMillisecond(2)).isZero();
     assertThat(flushesOfAFrameEachMillisecond(1)).isOne();
