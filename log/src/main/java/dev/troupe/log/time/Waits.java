@@ -1,9 +1,9 @@
 package dev.troupe.log.time;
 
 import java.time.Duration;
-import java.util.EnumMap;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -28,7 +28,7 @@ public final class Waits {
     }
   }
 
-  private final Map<For, LongSummaryStatistics> nanos = new EnumMap<>(For.class);
+  private final Map<For, LongSummaryStatistics> nanos = new TreeMap<>();
   private final LongSupplier nanoTime;
   private final long began;
 
