@@ -840,6 +840,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [W2592](W2592-a-late-archive-misses-kept-posts.md). An archive that is added after push misses the kept posts (*open*)
 - [W2593](W2593-a-retried-edit-is-checked-again.md). A retried edit is checked again, and can be refused although it stands (*open*)
 - [T2597](T2597-one-room-takes-all-keys.md). One room's keys stop the other rooms of its node (*open*)
+- [W2760](W2760-a-notice-of-a-mark-is-lost-with-its-node.md). A notice of a read mark is lost with its node
 - [W2598](W2598-presence-is-late-in-a-crowd.md). Presence is late in a crowd
 - [L2600](L2600-a-node-stays-behind-after-a-surge.md). A node never catches up after a surge (*open*)
 - [N2601](N2601-sends-by-name-are-lost-as-a-node-closes.md). Sends by name are lost as their node closes (*open*)

@@ -62,6 +62,12 @@ public final class ReadMarks {
     log = mayLog ? new MarkLog(node, writer) : null;
   }
 
+  /** By room, the further of two marks. */
+  public static Map<String, Position> furthest(
+      Map<String, Position> some, Map<String, Position> others) {
+    return new Marks(some).with(others).byRoom();
+  }
+
   /**
    * Raises a mark, unless it is further already.
    *

@@ -51,6 +51,7 @@ public record ChatParts(
     Closers closers,
     ReadMarks readMarks,
     Receipts receipts,
+    MarkReviews markReviews,
     Conversations<Post> conversations,
     WaitingPages waitingPages,
     WatchBudget watchBudget) {

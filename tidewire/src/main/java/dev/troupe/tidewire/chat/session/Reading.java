@@ -2,6 +2,8 @@ package dev.troupe.tidewire.chat.session;
 
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
+import dev.troupe.state.Agreed;
+import dev.troupe.state.Presence;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Notice.Answer;
@@ -15,14 +17,19 @@ import dev.troupe.tidewire.chat.room.Verdicts;
 import dev.troupe.tidewire.conversation.Conversations;
 import dev.troupe.tidewire.stays.Stay;
 import dev.troupe.tidewire.stays.Stays;
+import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One session's read marks and lists of conversations. It runs inside the session, which makes one
  * only for a client that asks for these.
+ *
+ * <p>Invariant: a client that watches marks is told of each that is done from then on, or of a
+ * later one. Whatever drops a notice, or may have, leads to a {@linkplain MarkReviews review}.
  */
 final class Reading {
   private static final int MOST_OPEN_MARKS = 512;
@@ -44,6 +54,8 @@ final class Reading {
 
   private static final Duration TO_BE_PRESENT = Duration.ofSeconds(3);
 
+  private static final Duration TO_AGREE = Duration.ofMillis(500);
+
   private record Right(CompletableFuture<Boolean> isAllowed, long askedAt) {}
 
   private final Context<SessionMessage> self;
@@ -51,6 +63,7 @@ final class Reading {
   private final WatchedClient client;
   private final Reader<Post> reader;
   private final Predicate<String> trusts;
+  private final BooleanSupplier isSignedIn;
 
   /** Marks name members, so they are for those who may list the room. */
   private final Map<String, Right> mayList = HashMap.newHashMap(1);
@@ -58,7 +71,11 @@ final class Reading {
   /** A client that has not asked for {@link Notice.Read} may not know it. */
   private boolean isWatching;
 
-  private @Nullable CompletableFuture<?> presence;
+  private boolean awaitsReview;
+
+  /** Says whether every home of its presence has the entry. */
+  private @Nullable CompletableFuture<Boolean> presence;
+
   private int openMarks;
   private int openLists;
 
@@ -68,33 +85,93 @@ final class Reading {
       ChatParts chat,
       WatchedClient client,
       Reader<Post> reader,
-      Predicate<String> trusts) {
+      Predicate<String> trusts,
+      BooleanSupplier isSignedIn) {
     this.self = self;
     this.chat = chat;
     this.client = client;
     this.reader = reader;
     this.trusts = trusts;
+    this.isSignedIn = isSignedIn;
   }
 
   /** A mark is told to the sessions that are present, which a new one is not at once. */
   void watch(long tag) {
-    isWatching = true;
+    if (!isWatching) {
+      isWatching = true;
+      chat.markReviews().add(self.pid());
+    }
     if (presence == null || presence.isCompletedExceptionally()) {
-      presence =
-          chat.witnesses()
-              .presenceOf(client.user())
-              .track(self.pid(), true)
-              .retrying(TO_BE_PRESENT);
+      presence = becomePresent(chat.witnesses().presenceOf(client.user()));
     }
     self.onComplete(
         presence,
-        _ -> client.onNotice(new Done(tag)),
+        isOnAllHomes -> {
+          if (!isOnAllHomes) {
+            doubt();
+          }
+          client.onNotice(new Done(tag));
+        },
         _ -> client.onNotice(new Refused(tag, Refusal.UNAVAILABLE)));
+  }
+
+  /** Another node may stand in for a slow home, which a mark's writer may still ask. */
+  private CompletableFuture<Boolean> becomePresent(Presence<Boolean> ofTheUser) {
+    return ofTheUser
+        .track(self.pid(), true)
+        .retrying(TO_BE_PRESENT)
+        .thenCompose(
+            _ ->
+                ofTheUser
+                    .readAgreed()
+                    .thenApply(Agreed::byAllHomes)
+                    .exceptionally(_ -> false)
+                    .completeOnTimeout(false, TO_AGREE.toMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  /** A notice may have been lost. */
+  void doubt() {
+    if (isWatching && !awaitsReview) {
+      awaitsReview = true;
+      chat.markReviews().askFor(self.pid());
+    }
+  }
+
+  /** Tells the user's own marks again, and the others' in the rooms to which it listens. */
+  void review(@Nullable Signals signals, Stays copy) {
+    awaitsReview = false;
+    self.onComplete(
+        chat.readMarks().of(client.user()),
+        found -> {
+          for (var mark : found.entrySet()) {
+            if (copy.open().containsKey(mark.getKey())) {
+              client.awaitCapacity();
+              tellOwn(mark.getKey(), mark.getValue());
+            }
+          }
+          reviewOthers((signals == null ? List.<String>of() : signals.rooms()).iterator());
+        },
+        _ -> doubt());
+  }
+
+  private void reviewOthers(Iterator<String> rooms) {
+    if (!rooms.hasNext()) {
+      return;
+    }
+    String room = rooms.next();
+    self.onComplete(
+        chat.receipts().of(room),
+        found -> {
+          client.awaitCapacity();
+          found.orElse(Map.of()).forEach((user, at) -> onReceipt(new Notice.Read(room, user, at)));
+          reviewOthers(rooms);
+        },
+        _ -> doubt());
   }
 
   /** Another member's mark, in a room to which the session listens. */
   void onReceipt(Notice.Read receipt) {
-    if (!isWatching) {
+    if (!isWatching || receipt.user().equals(client.user())) {
       return;
     }
     if (mayList.size() > Chat.MAX_LISTENED) {
@@ -112,18 +189,30 @@ final class Reading {
     self.onComplete(
         right.isAllowed(),
         isAllowed -> {
-          if (isAllowed && isMember(room)) {
+          if (isAllowed && isSignedIn.getAsBoolean() && isMember(room)) {
             client.onNotice(receipt);
+          } else if (isAllowed) {
+            doubt();
           }
         },
-        _ -> mayList.remove(room));
+        _ -> {
+          mayList.remove(room);
+          doubt();
+        });
   }
 
   void onTold(Receipts.Told told) throws Exception {
     for (var mark : told.marks().entrySet()) {
-      if (isWatching && reader.contains(mark.getKey())) {
-        client.onNotice(new Notice.Read(mark.getKey(), client.user(), mark.getValue()));
-      }
+      tellOwn(mark.getKey(), mark.getValue());
+    }
+  }
+
+  /** The session may have yet to hear of the room's join. */
+  private void tellOwn(String room, Position mark) throws Exception {
+    if (isWatching && isSignedIn.getAsBoolean() && reader.contains(room)) {
+      client.onNotice(new Notice.Read(room, client.user(), mark));
+    } else {
+      doubt();
     }
   }
 

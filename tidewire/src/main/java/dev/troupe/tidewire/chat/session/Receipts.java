@@ -2,6 +2,7 @@ package dev.troupe.tidewire.chat.session;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.troupe.node.Node;
 import dev.troupe.process.HeapShare;
 import dev.troupe.process.Pid;
 import dev.troupe.process.TypeName;
@@ -11,6 +12,7 @@ import dev.troupe.tidewire.chat.presence.Witnesses;
 import dev.troupe.tidewire.conversation.ReadMarks;
 import dev.troupe.tidewire.membership.Fanout;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.Receipt;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shows read marks to others: to the user's other sessions, which its presence names, and in a
- * small room to the members who listen. Neither needs a subscription of its own. Thread-safe.
+ * small room to the members who listen. Neither needs a subscription of its own. What fails here is
+ * tried again, and for what is lost on its way there are the {@link MarkReviews}. Thread-safe.
  */
 public final class Receipts implements ReadMarks.Listener {
   /** For so long a room's size is taken as it was read. */
@@ -34,6 +37,9 @@ public final class Receipts implements ReadMarks.Listener {
   /** The members whose marks are being read for lists. Each takes about 2 KiB meanwhile. */
   private static final int MOST_READS =
       Math.clamp(HeapShare.APPLICATION.bytes() / 6 / 2048, Chat.MAX_SHARING_READS, 1 << 16);
+
+  private static final Duration BETWEEN_TRIES = Duration.ofSeconds(1);
+  private static final int USERS_A_TRY = 4096;
 
   /** A user's own marks, for one of its sessions. */
   @TypeName("dev.troupe.tidewire.chat.Receipts$Told")
@@ -45,40 +51,74 @@ public final class Receipts implements ReadMarks.Listener {
   private final Semaphore reads = new Semaphore(MOST_READS);
   private volatile @Nullable Sizes sizes;
 
+  /** The marks that must be told again, by user. Each is in its user's record. */
+  private final Map<String, Map<String, Position>> untold = new ConcurrentHashMap<>();
+
   /** The parts are needed only once they have all been made. */
-  public Receipts(Supplier<ChatParts> parts) {
+  public Receipts(Node node, Supplier<ChatParts> parts) {
     this.parts = parts;
+    node.<Boolean>spawn(
+            (self, again) -> {
+              tellAgain();
+              self.sendAfter(BETWEEN_TRIES, again);
+            })
+        .send(true);
   }
 
   @Override
   public void onMarked(String user, Map<String, Position> marks, @Nullable Pid<?> origin) {
-    var _ =
-        parts
-            .get()
-            .witnesses()
-            .presenceOf(user)
-            .read()
-            .thenAccept(
-                sessions ->
-                    sessions.keySet().stream()
-                        .filter(session -> !session.equals(origin))
-                        .forEach(session -> Witnesses.asSession(session).send(new Told(marks))));
+    tryAgainUnless(tellSessions(user, marks, origin), user, marks);
     marks.forEach(
-        (room, position) -> {
-          var _ =
-              isSmall(room)
-                  .thenAccept(
-                      isSmall -> {
-                        if (isSmall) {
-                          var _ =
-                              parts
-                                  .get()
-                                  .signals()
-                                  .get(room)
-                                  .publish(Signals.Signal.ofReading(user, position));
-                        }
-                      });
-        });
+        (room, mark) -> tryAgainUnless(tellRoom(user, room, mark), user, Map.of(room, mark)));
+  }
+
+  private CompletableFuture<Boolean> tellSessions(
+      String user, Map<String, Position> marks, @Nullable Pid<?> origin) {
+    return parts
+        .get()
+        .witnesses()
+        .presenceOf(user)
+        .read()
+        .thenApply(
+            sessions -> {
+              sessions.keySet().stream()
+                  .filter(session -> !session.equals(origin))
+                  .forEach(session -> Witnesses.asSession(session).send(new Told(marks)));
+              return true;
+            });
+  }
+
+  private CompletableFuture<Boolean> tellRoom(String user, String room, Position mark) {
+    return isSmall(room)
+        .thenCompose(
+            isSmall ->
+                isSmall
+                    ? parts
+                        .get()
+                        .signals()
+                        .get(room)
+                        .publish(Signals.Signal.ofReading(user, mark))
+                        .thenApply(Receipt.Accepted.class::isInstance)
+                    : completedFuture(true));
+  }
+
+  private void tryAgainUnless(
+      CompletableFuture<Boolean> isTold, String user, Map<String, Position> marks) {
+    var _ =
+        isTold.whenComplete(
+            (isSo, failure) -> {
+              if (failure != null || !isSo) {
+                untold.merge(user, marks, ReadMarks::furthest);
+              }
+            });
+  }
+
+  private void tellAgain() {
+    for (String user : untold.keySet().stream().limit(USERS_A_TRY).toList()) {
+      if (untold.remove(user) instanceof Map<String, Position> marks) {
+        onMarked(user, marks, null);
+      }
+    }
   }
 
   /**

@@ -153,10 +153,11 @@ public final class Session extends Trust
       case Request.ListMembers request -> listMembers(self, request);
       case Request.OfReading request -> onReading(self, request);
       case Receipts.Told told -> {
-        if (reading != null && isSignedIn()) {
+        if (reading != null) {
           reading.onTold(told);
         }
       }
+      case MarkReviews.Due _ -> Objects.requireNonNull(reading).review(signals, copy());
       case Request.Watch(var other) -> watches().add(self, other, client);
       case Request.Unwatch(var other) -> watches().remove(other);
       case Watches.Changed changed -> watches().report(changed, client);
@@ -481,7 +482,7 @@ public final class Session extends Trust
 
   private void onReading(Context<SessionMessage> self, Request.OfReading request) throws Exception {
     if (reading == null) {
-      reading = new Reading(self, chat, client, reader, this::trustsOrAsks);
+      reading = new Reading(self, chat, client, reader, this::trustsOrAsks, this::isSignedIn);
     }
     switch (request) {
       case Request.WatchReads(long tag) -> reading.watch(tag);

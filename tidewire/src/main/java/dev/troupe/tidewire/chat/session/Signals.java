@@ -19,6 +19,7 @@ import dev.troupe.topics.Position;
 import dev.troupe.topics.Update;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -61,8 +62,22 @@ public final class Signals {
     final Feed feed;
     @Nullable Position last;
 
+    /** The furthest that the feed has spoken of. */
+    @Nullable Position known;
+
     Listening(Feed feed) {
       this.feed = feed;
+    }
+
+    /** Whether the feed has passed over something on its way to the position. */
+    boolean skipsTo(Position next, int messagesBrought) {
+      Position before = known;
+      if (before != null && before.epoch() == next.epoch() && next.offset() <= before.offset()) {
+        return false;
+      }
+      known = next;
+      return before != null
+          && (before.epoch() != next.epoch() || next.offset() > before.offset() + messagesBrought);
     }
 
     /** A feed may repeat itself. */
@@ -160,17 +175,37 @@ public final class Signals {
     }
   }
 
+  List<String> rooms() {
+    return List.copyOf(rooms.keySet());
+  }
+
   void onHeard(Heard heard, @Nullable Reading reading) throws Exception {
-    if (heard.update()
-            instanceof Event.Published<Signal>(var room, var position, _, var signal, _, _)
-        && isOpen.test(room)
-        && rooms.get(room) instanceof Listening listening
-        && listening.advanceTo(position)) {
-      if (!(signal.read() instanceof Position read)) {
-        client.onNotice(new Notice.Signalled(room, signal.author(), signal.data()));
-      } else if (reading != null && !signal.author().equals(client.user())) {
-        reading.onReceipt(new Notice.Read(room, signal.author(), read));
-      }
+    String room = heard.update().topic();
+    if (!(rooms.get(room) instanceof Listening listening)) {
+      return;
+    }
+    boolean mayLackAMark =
+        switch (heard.update()) {
+          case Event.Published<Signal>(_, var position, _, var signal, _, _) -> {
+            boolean isHeard = isOpen.test(room);
+            if (isHeard && listening.advanceTo(position)) {
+              pass(room, signal, reading);
+            }
+            yield listening.skipsTo(position, 1) || (!isHeard && signal.read() != null);
+          }
+          case Update.Head<Signal> head -> listening.skipsTo(head.position(), 0);
+          default -> true;
+        };
+    if (mayLackAMark && reading != null) {
+      reading.doubt();
+    }
+  }
+
+  private void pass(String room, Signal signal, @Nullable Reading reading) throws Exception {
+    if (!(signal.read() instanceof Position read)) {
+      client.onNotice(new Notice.Signalled(room, signal.author(), signal.data()));
+    } else if (reading != null) {
+      reading.onReceipt(new Notice.Read(room, signal.author(), read));
     }
   }
 }

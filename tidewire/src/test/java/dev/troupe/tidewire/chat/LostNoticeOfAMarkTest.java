@@ -1,0 +1,113 @@
+package dev.troupe.tidewire.chat;
+
+import static dev.troupe.tidewire.chat.Person.PATIENCE;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.names.Placement;
+import dev.troupe.node.Node;
+import dev.troupe.node.fixture.InJvmCluster;
+import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.state.Presence;
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.State;
+import dev.troupe.state.StateUnavailableException;
+import dev.troupe.topics.Position;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** W2760. A client that watches marks is told of each, whatever befalls the node that wrote it. */
+class LostNoticeOfAMarkTest {
+  private final InJvmCluster nodes = new InJvmCluster();
+
+  @TempDir Path folder;
+
+  @AfterEach
+  void stop() {
+    nodes.close();
+  }
+
+  @Test
+  void aWriterThatCannotReadWhoIsPresentTriesAgain() {
+    var failures = new AtomicInteger(2);
+    Class<?>[] messages = Chat.MESSAGES.toArray(Class<?>[]::new);
+    try (Node node = Node.builder().unsafeSingleCopy().messages(messages).start()) {
+      Detour.Change read =
+          real ->
+              failures.getAndDecrement() > 0
+                  ? failedFuture(new StateUnavailableException("No home"))
+                  : real.call();
+      var chat = new Chat(readingPresenceBy(read, node.awaitReady(PATIENCE)), RestartLimit.DEFAULT);
+      Person laptop = watching(new Person(chat, "ada", "hall"));
+      Position post = postBy(laptop);
+
+      chat.parts().readMarks().mark("ada", "hall", post, null).join();
+
+      assertThat(laptop.next(Notice.Read.class)).isEqualTo(new Notice.Read("hall", "ada", post));
+    }
+  }
+
+  @Test
+  void theMarksOfANodeThatEndsBeforeItHasToldThemAreReadAgain() {
+    nodes.init(folder, 4).startAll(it -> it.messages(Chat.MESSAGES.toArray(Class<?>[]::new)));
+    nodes.awaitReady(PATIENCE);
+    var chats = nodes.subList(0, 3).stream().map(it -> new Chat(it, RestartLimit.DEFAULT)).toList();
+    Node doomed = nodes.get(3);
+    Node mute =
+        Detour.of(
+            Node.class,
+            readingPresenceBy(_ -> new CompletableFuture<>(), doomed),
+            "state",
+            real -> withListsThatHang((State) real.call()));
+    var writer = new Chat(mute, RestartLimit.DEFAULT).parts().readMarks();
+    chats.getFirst().room("hall").start(Placement.NEAR_CALLER).join();
+    var _ = new Person(chats.get(1), "bob", "hall");
+    Person laptop = watching(new Person(chats.getFirst(), "ada", "hall"));
+    laptop.insist(List.of("hall"), Request.Listen::new);
+    Position post = postBy(laptop);
+    writer.mark("ada", "hall", post, null).join();
+    writer.mark("bob", "hall", post, null).join();
+
+    doomed.close();
+
+    var told = new HashSet<Notice.Read>();
+    while (told.size() < 2) {
+      told.add(laptop.next(Notice.Read.class));
+    }
+    assertThat(told)
+        .containsOnly(new Notice.Read("hall", "ada", post), new Notice.Read("hall", "bob", post));
+  }
+
+  private static Person watching(Person person) {
+    person.insist(List.of("any"), (tag, _) -> new Request.WatchReads(tag));
+    return person;
+  }
+
+  private static Position postBy(Person person) {
+    await().atMost(PATIENCE).until(() -> person.positions.containsKey("hall"));
+    return ((Notice.Accepted) person.say("hall", "hello")).position();
+  }
+
+  private static Node readingPresenceBy(Detour.Change read, Node node) {
+    Detour.Change presence = real -> Detour.of(Presence.class, real.call(), "read", read);
+    State state = Detour.of(State.class, node.state(), "presence", presence);
+    return Detour.of(Node.class, node, "state", _ -> state);
+  }
+
+  /** A room's listeners are told only once it is known to be small. */
+  private static State withListsThatHang(State state) {
+    Detour.Change never = _ -> new CompletableFuture<>();
+    return Detour.of(
+        State.class,
+        state,
+        "set",
+        real -> Detour.of(SharedSet.class, real.call(), "excerpt", never));
+  }
+}
