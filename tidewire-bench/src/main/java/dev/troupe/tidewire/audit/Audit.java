@@ -108,10 +108,14 @@ public final class Audit {
     for (int room = part; room < world.roomsEver(); room += parts) {
       checkRoom(room, histories.computeIfAbsent(room, _ -> new History()));
     }
+    var presence =
+        new PresenceAudit(
+            world.workload(), circumstances.skewMicros(), circumstances.aboveCapacity(), findings);
     for (History history : histories.values()) {
       new NameAudit(circumstances.skewMicros(), findings).check(history.holds);
       new ProbeAudit(world.workload(), circumstances, findings).check(history.probes);
       history.slowSignIns.forEach(this::check);
+      history.uncounted.forEach(presence::check);
       history.losses.forEach(this::check);
     }
   }

@@ -14,6 +14,7 @@ import dev.troupe.tidewire.ledger.Entry.SlowSignIn;
 import dev.troupe.tidewire.ledger.Entry.Stored;
 import dev.troupe.tidewire.ledger.Entry.Stray;
 import dev.troupe.tidewire.ledger.Entry.Stretch;
+import dev.troupe.tidewire.ledger.Entry.Uncounted;
 import dev.troupe.tidewire.workload.Popularity;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -55,6 +56,7 @@ final class History {
   final List<Late> lates = new ArrayList<>();
   final List<Jump> jumps = new ArrayList<>();
   final List<SlowSignIn> slowSignIns = new ArrayList<>();
+  final List<Uncounted> uncounted = new ArrayList<>(0);
   final List<Listing> listings = new ArrayList<>();
   final List<Stray> strays = new ArrayList<>();
   final List<Hold> holds = new ArrayList<>();
@@ -76,6 +78,7 @@ final class History {
       case Jump jump -> jumps.add(jump);
       case Stored read -> stored = read;
       case SlowSignIn signIn -> slowSignIns.add(signIn);
+      case Uncounted session -> uncounted.add(session);
       case Listing listing -> listings.add(listing);
       case Stray stray -> strays.add(stray);
       case LossOnRecord loss -> losses.add(loss);

@@ -16,6 +16,7 @@ import dev.troupe.tidewire.ledger.Entry.Stored;
 import dev.troupe.tidewire.ledger.Entry.StoredPost;
 import dev.troupe.tidewire.ledger.Entry.Stray;
 import dev.troupe.tidewire.ledger.Entry.Stretch;
+import dev.troupe.tidewire.ledger.Entry.Uncounted;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.io.EOFException;
@@ -91,6 +92,8 @@ final class Encoding {
       }
       case SlowSignIn(int user, var seat, long from, long to) ->
           write(out, 'I', user, pack(seat), from, to);
+      case Uncounted(int user, var seat, long from, long to) ->
+          write(out, 'U', user, pack(seat), from, to);
       case Listing(
               int room,
               int user,
@@ -123,6 +126,7 @@ final class Encoding {
       case 'J' -> new Jump(key, who, number(in), number(in), number(in), number(in));
       case 'R' -> stored(key, who, in);
       case 'I' -> new SlowSignIn(key, seat(who), number(in), number(in));
+      case 'U' -> new Uncounted(key, seat(who), number(in), number(in));
       case 'M' -> listing(key, who, in);
       case 'Y' -> new Stray(key, who, number(in));
       case 'C' -> change(key, who, in);

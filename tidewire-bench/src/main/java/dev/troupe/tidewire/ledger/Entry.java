@@ -142,6 +142,9 @@ public sealed interface Entry {
     }
   }
 
+  /** A session lived and had signed in for this time, and a watcher had yet to count it. */
+  record Uncounted(int key, Seat seat, long from, long to) implements Entry {}
+
   /**
    * A user asked who is in a room, and was told {@code users}, the first of {@code total}.
    *

@@ -47,6 +47,7 @@ final class Crowd {
   private final SlowReceivers slowReceivers;
   private final Requests requests;
   private final OpenPosts posts;
+  private final PresenceProbe presenceProbe = new PresenceProbe(this);
 
   /** By a user's first node, and then by its place there. Most rows are never needed. */
   private final AtomicReferenceArray<Recorder[][]> clients;
@@ -80,6 +81,10 @@ final class Crowd {
 
   OpenPosts posts() {
     return posts;
+  }
+
+  PresenceProbe presenceProbe() {
+    return presenceProbe;
   }
 
   boolean isOver() {
