@@ -8,6 +8,7 @@ import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.Request;
 import dev.troupe.tidewire.chat.SessionMessage;
+import dev.troupe.tidewire.chat.session.MarkReviews;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import java.util.Map;
@@ -94,7 +95,11 @@ final class SocketClient implements Client {
     } else if (notice instanceof Notice.Refused refusal && refusal.retryAfterMillis() > 0) {
       outbox.onToldToWait(refusal.retryAfterMillis());
     } else if (isPassing(notice) && outbox.isBehind()) {
-      return; // It would come late, and must not cost a slow client its connection.
+      // It would come late, and must not cost a slow client its connection.
+      if (notice instanceof Notice.Read && session instanceof Pid<SessionMessage> started) {
+        started.send(new MarkReviews.Dropped());
+      }
+      return;
     }
     outbox.send(Outbound.notice(notice, user, service.node().id().name(), service.chat()));
   }

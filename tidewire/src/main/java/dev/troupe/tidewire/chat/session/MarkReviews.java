@@ -32,6 +32,9 @@ public final class MarkReviews {
   /** Tells a session that its turn has come. */
   public record Due() implements SessionMessage.Internal {}
 
+  /** Tells a session that its client had no room for a notice. */
+  public record Dropped() implements SessionMessage.Internal {}
+
   private enum Call {
     TICK,
     NODE_CAME_OR_WENT

@@ -157,6 +157,7 @@ public final class Session extends Trust
           reading.onTold(told);
         }
       }
+      case MarkReviews.Dropped _ -> Objects.requireNonNull(reading).doubt();
       case MarkReviews.Due _ -> Objects.requireNonNull(reading).review(signals, copy());
       case Request.Watch(var other) -> watches().add(self, other, client);
       case Request.Unwatch(var other) -> watches().remove(other);
