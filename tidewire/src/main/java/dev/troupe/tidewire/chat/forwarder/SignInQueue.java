@@ -6,6 +6,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Processes;
 import dev.troupe.process.WorkClass;
 import java.time.Duration;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -24,10 +25,11 @@ import java.util.function.Supplier;
 public final class SignInQueue {
   private static final int SLICE = 512;
 
-  /** A slice doubles once a crowd has lasted so long, and again after as long. */
-  private static final Duration BETWEEN_DOUBLINGS = Duration.ofSeconds(4);
-
-  private static final int MOST_DOUBLINGS = 2;
+  /**
+   * A slice doubles when a crowd has lasted so many seconds. A pass through a full node's queues
+   * takes 200 ms, so only the last two sizes keep recovery busy for its whole share of the workers.
+   */
+  private static final List<Integer> DOUBLES_AFTER = List.of(4, 8, 10, 12);
 
   /** More are not open at once, however slow their reads are. */
   static final int MOST_OPEN = 32_768;
@@ -123,8 +125,9 @@ public final class SignInQueue {
         ticksOfTheCrowd = crowdedTicks > 0 ? ticksOfTheCrowd + 1 : 0;
       } else if (call == Call.NEXT_SLICE) {
         isDue = false;
-        long doublings = ticksOfTheCrowd / BETWEEN_DOUBLINGS.dividedBy(HALF_LIFE);
-        int slice = Math.min(SLICE << Math.min(MOST_DOUBLINGS, doublings), MOST_OPEN - open.get());
+        long doublings =
+            DOUBLES_AFTER.stream().filter(it -> ticksOfTheCrowd >= it * TICKS_A_SECOND).count();
+        int slice = Math.min(SLICE << doublings, MOST_OPEN - open.get());
         for (int i = 0; i < slice && waiting.poll() instanceof Runnable next; i++) {
           open.incrementAndGet();
           WorkClass.RECOVERY.run(next);

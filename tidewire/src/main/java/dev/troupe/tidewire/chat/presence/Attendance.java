@@ -8,52 +8,45 @@ import dev.troupe.state.Presence;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /**
- * Makes a node's sessions present, and goes on trying for as long as each lives. One process does
- * that a slice at a time, as recovery, so that the entries of a shard share a delta. Thread-safe.
+ * Makes a node's sessions present, and goes on trying for as long as each lives. An entry is
+ * written at once, since a process that wrote them all would get too few turns in a recovery. It is
+ * made as recovery, so it shares a delta with the others of its shard and beat. Thread-safe.
  */
 public final class Attendance {
-  private static final int PER_TURN = 512;
-
-  /** Enough for each shard's entries to share a delta. */
-  private static final int MOST_IN_FLIGHT = 16_384;
+  /** About as many as can start within their deadline. */
+  private static final int MOST_IN_FLIGHT = 32_768;
 
   private static final Duration BETWEEN_WRITES = Duration.ofSeconds(1);
-
-  private sealed interface Message {}
-
-  private record Due() implements Message {}
-
-  private record Failed(Entry entry) implements Message {}
-
-  private record Rested(Entry entry) implements Message {}
 
   private record Entry(String user, Pid<?> session) {}
 
   private final Function<String, Presence<Boolean>> presenceOf;
-  private final Pid<Message> writer;
+  private final Processes node;
 
-  /** A session is here at most once, and one that has ended is dropped in its turn. */
+  /** A session is in these at most once, and one that has ended is dropped in its turn. */
   private final Queue<Entry> waiting = new ConcurrentLinkedQueue<>();
+
+  /** They count as in flight until they are tried again. */
+  private final Queue<Entry> failed = new ConcurrentLinkedQueue<>();
 
   private final AtomicInteger unwritten = new AtomicInteger();
   private final AtomicInteger inFlight = new AtomicInteger();
-  private final AtomicBoolean isDue = new AtomicBoolean();
 
   public Attendance(Processes node, Function<String, Presence<Boolean>> presenceOf) {
+    this.node = node;
     this.presenceOf = presenceOf;
-    writer = node.spawn(this::onMessage);
+    node.spawn(this::tryAgain).send(true);
   }
 
   /** The entry goes when the session does. */
   public void add(String user, Pid<?> session) {
     unwritten.incrementAndGet();
     waiting.add(new Entry(user, session));
-    writeSoon();
+    writeWhatFits();
   }
 
   /** How many sessions have yet to be present. */
@@ -61,38 +54,27 @@ public final class Attendance {
     return unwritten.get();
   }
 
-  private void writeSoon() {
-    if (!waiting.isEmpty()
-        && inFlight.get() <= MOST_IN_FLIGHT - PER_TURN
-        && !isDue.get()
-        && isDue.compareAndSet(false, true)) {
-      WorkClass.RECOVERY.run(() -> writer.send(new Due()));
+  private void tryAgain(Context<Boolean> self, Boolean again) {
+    while (failed.poll() instanceof Entry entry) {
+      waiting.add(entry);
+      inFlight.decrementAndGet();
+    }
+    writeWhatFits();
+    self.sendAfter(BETWEEN_WRITES, again);
+  }
+
+  private void writeWhatFits() {
+    while (inFlight.get() < MOST_IN_FLIGHT && waiting.poll() instanceof Entry entry) {
+      if (node.isAlive(entry.session)) {
+        inFlight.incrementAndGet();
+        WorkClass.RECOVERY.run(() -> write(entry));
+      } else {
+        unwritten.decrementAndGet();
+      }
     }
   }
 
-  private void onMessage(Context<Message> self, Message message) {
-    switch (message) {
-      case Due _ -> {
-        for (int i = 0; i < PER_TURN && waiting.poll() instanceof Entry entry; i++) {
-          write(self, entry);
-        }
-        isDue.set(false);
-      }
-      case Failed(var entry) -> self.sendAfter(BETWEEN_WRITES, new Rested(entry));
-      case Rested(var entry) -> {
-        inFlight.decrementAndGet();
-        waiting.add(entry);
-      }
-    }
-    writeSoon();
-  }
-
-  private void write(Context<Message> self, Entry entry) {
-    if (!self.processes().isAlive(entry.session)) {
-      unwritten.decrementAndGet();
-      return;
-    }
-    inFlight.incrementAndGet();
+  private void write(Entry entry) {
     var _ =
         presenceOf
             .apply(entry.user)
@@ -104,9 +86,9 @@ public final class Attendance {
     if (isWritten) {
       inFlight.decrementAndGet();
       unwritten.decrementAndGet();
-      writeSoon();
+      writeWhatFits();
     } else {
-      writer.send(new Failed(entry));
+      failed.add(entry);
     }
   }
 }
