@@ -57,7 +57,10 @@ public sealed interface Result {
     }
   }
 
-  /** All nodes are set up, and begin at {@code start}. One that starts in mid-run never says so. */
+  /**
+   * All nodes are set up, and begin at {@code start}. One that starts in mid-run never says so. The
+   * heap is measured only on one machine.
+   */
   record Ready(Instant start, double setupSeconds, long processes, long liveHeapBytes)
       implements Result {}
 
