@@ -62,6 +62,7 @@ final class Repair {
   private long wholeThrough = -1;
   private long ownFloor;
   private boolean isDamage;
+  private boolean hasStray;
   private int steps;
 
   Repair(
@@ -84,6 +85,7 @@ final class Repair {
     wholeThrough = lack.wholeThrough();
     ownFloor = lack.floor();
     isDamage = lack.isDamage();
+    hasStray = lack.hasStray();
     if (wholeThrough == Long.MAX_VALUE) {
       listener.onEnded(wholeThrough, true);
     } else if (++steps > MOST_STEPS) {
@@ -111,7 +113,7 @@ final class Repair {
 
   private void ask(LogQuestion question, QuorumRead.Goal<Fetched> goal) {
     new QuorumRead<>(work.host(), work.questions(), shard, roster, question, Fetched.class, goal)
-        .startPatiently();
+        .startPatiently(hasStray);
   }
 
   private void onFetched(Fetch gap, Map<NodeId, Fetched> replies) {

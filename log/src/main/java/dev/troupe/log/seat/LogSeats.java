@@ -1,5 +1,6 @@
 package dev.troupe.log.seat;
 
+import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Roster;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
@@ -32,6 +33,9 @@ public final class LogSeats {
   /** For each shard, the roster under which it has last merged. */
   private long[] merged = {};
 
+  /** For each shard, the last step of its group after which a seat must merge. */
+  private long[] toMergeFor = {};
+
   private final BitSet homes = new BitSet();
 
   /** The shards that it has merged, and whose blocks it may still lack. */
@@ -57,6 +61,7 @@ public final class LogSeats {
 
   public void onView(View next) {
     int shards = next.groups().size();
+    View before = view;
     view = next;
     if (next.logs().since() == 0) {
       return;
@@ -64,7 +69,11 @@ public final class LogSeats {
     rosters = Rosters.in(next);
     taken = Arrays.copyOf(taken, shards);
     merged = Arrays.copyOf(merged, shards);
+    toMergeFor = Arrays.copyOf(toMergeFor, shards);
     for (int shard = 0; shard < shards; shard++) {
+      if (toMergeFor[shard] == 0 || before == null || !movesNoCommit(before, next, shard)) {
+        toMergeFor[shard] = next.group(shard).placedIn();
+      }
       taken[shard] = rosters.of(shard).seatOf(self).map(Roster.Seat::since).orElse(0L);
       merged[shard] = Math.max(merged[shard], next.logs().since());
       lacking.set(shard, lacking.get(shard) && sitsIn(shard));
@@ -72,6 +81,20 @@ public final class LogSeats {
       homes.set(shard, rosters.of(shard).homes().stream().anyMatch(it -> it.node().equals(self)));
     }
     publishVotes();
+  }
+
+  /**
+   * Whether the group has taken no step, or has only dropped a leaver. No commit since the vacancy
+   * began has counted that, and whoever has merged since then has all earlier ones.
+   */
+  private boolean movesNoCommit(View before, View next, int shard) {
+    Group was = before.group(shard);
+    Group is = next.group(shard);
+    return is.placedIn() == was.placedIn()
+        || (next.number() == before.number() + 1
+            && was.vacancy().isPresent()
+            && is.places().equals(was.seats())
+            && is.places().size() == Group.SEATS);
   }
 
   /** As of now, for any thread. A change shows here before any job that follows from it is made. */
@@ -188,7 +211,7 @@ public final class LogSeats {
 
   /** Whether its vote, or the group's next step, waits for a merge. */
   boolean isAwaited(int shard) {
-    return sitsIn(shard) && (!votes(shard) || merged[shard] < lastStep(shard));
+    return sitsIn(shard) && (!votes(shard) || merged[shard] < toMergeFor[shard]);
   }
 
   /** Whether its answers may count towards a majority. */

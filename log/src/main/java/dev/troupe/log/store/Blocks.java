@@ -55,9 +55,15 @@ public final class Blocks {
    * @param gap what to ask for, or null if none was found in time
    * @param bytes about what an answer to that weighs
    * @param isDamage whether damage on this disk may have made the gap, in this start or an earlier
+   * @param hasStray whether this disk has the gap's last block, for which it could not vouch then
    */
   public record Lack(
-      long wholeThrough, long floor, @Nullable Fetch gap, long bytes, boolean isDamage) {}
+      long wholeThrough,
+      long floor,
+      @Nullable Fetch gap,
+      long bytes,
+      boolean isDamage,
+      boolean hasStray) {}
 
   /**
    * One name with a chain, as {@link #list} finds it.
@@ -274,7 +280,7 @@ public final class Blocks {
     long enough = draft.bytesTouched() + EFFORT_BYTES;
     while (slot.entry.head().chain() instanceof Chain chain && !follows(slot, chain.newest())) {
       if (draft.bytesTouched() >= enough) {
-        return new Lack(slot.whole, slot.floor, null, 0, false);
+        return new Lack(slot.whole, slot.floor, null, 0, false, false);
       }
       List<Block> next = consecutive(slot, slot.whole, Long.MAX_VALUE, RUN_BYTES, Detail.OUTLINES);
       Block first = next.isEmpty() ? chain.newest() : next.getFirst();
@@ -283,13 +289,20 @@ public final class Blocks {
         var gap =
             new Fetch(name, chain.epoch(), end, slot.whole, end.offset(), REPAIR_BYTES, false);
         boolean isDamage = slot.whole < runs.damagedThrough(slot);
-        return new Lack(slot.whole, slot.floor, gap, expectedBytes(gap, first), isDamage);
+        boolean hasStray = strayAt(slot, end) != null;
+        return new Lack(slot.whole, slot.floor, gap, expectedBytes(gap, first), isDamage, hasStray);
       }
       slot.whole = next.getLast().last();
       entries.write(slot);
     }
     runs.onWhole(slot);
-    return new Lack(Long.MAX_VALUE, slot.floor, null, 0, false);
+    return new Lack(Long.MAX_VALUE, slot.floor, null, 0, false, false);
+  }
+
+  private byte @Nullable [] strayAt(LogSlot slot, Mark end) {
+    return end.offset() > slot.top
+        ? null
+        : draft.get(LogLayout.strayKey(slot.shard, slot.name, end));
   }
 
   /** Judged by the records below the block that ends the gap, or by its own if they are larger. */
@@ -340,10 +353,7 @@ public final class Blocks {
     }
     long gone = Math.max(hidden, wholeThrough(slot, chain));
     Block unfiled = chain.newest();
-    if (found.isEmpty()
-        && fetch.known().offset() <= slot.top
-        && draft.get(LogLayout.strayKey(slot.shard, slot.name, fetch.known()))
-            instanceof byte[] stray) {
+    if (found.isEmpty() && strayAt(slot, fetch.known()) instanceof byte[] stray) {
       unfiled = LogLayout.block(ByteBuffer.wrap(stray));
     }
     long floor = slot.floor;

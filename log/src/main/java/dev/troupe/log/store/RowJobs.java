@@ -3,6 +3,7 @@ package dev.troupe.log.store;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.log.store.StripeQueues.Queued;
 import dev.troupe.log.store.StripeQueues.Ran;
+import dev.troupe.log.store.StripeQueues.Share;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,6 +64,7 @@ public final class RowJobs {
   private final JournalChores chores;
   private final List<Stripe> stripes;
   private volatile BooleanSupplier areCoresFull = () -> false;
+  private BooleanSupplier isHurried = () -> false;
   private long lastCommitAt;
   private long stageOfLastLook = -1;
 
@@ -80,6 +82,19 @@ public final class RowJobs {
   /** Merges and repairs give way while that says that live work waits for cores. Thread-safe. */
   public void giveWayWhile(BooleanSupplier areCoresFull) {
     this.areCoresFull = areCoresFull;
+  }
+
+  /** They do not, and take more than usual, while that says that they have a deadline. */
+  public void hurryWhile(BooleanSupplier isHurried) {
+    this.isHurried = isHurried;
+  }
+
+  private Share share() {
+    if (isHurried.getAsBoolean()) {
+      long busy = stripes.stream().filter(it -> it.queues.hasMergesOrRepairs()).count();
+      return 2 * busy <= STRIPES ? Share.HURRIED_ALONE : Share.HURRIED;
+    }
+    return areCoresFull.getAsBoolean() ? Share.ON_FULL_CORES : Share.USUAL;
   }
 
   /** The job may use only that shard. One that has failed may yet take effect. */
@@ -204,8 +219,7 @@ public final class RowJobs {
 
   private final class Stripe {
     private final int number;
-    private final StripeQueues queues =
-        new StripeQueues(host::nanoTime, () -> areCoresFull.getAsBoolean());
+    private final StripeQueues queues = new StripeQueues(host::nanoTime, RowJobs.this::share);
     private final SealingPace pace = new SealingPace();
     private boolean isRunning;
     private boolean isDue;

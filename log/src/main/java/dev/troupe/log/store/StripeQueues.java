@@ -10,17 +10,16 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The jobs that wait for one stripe, and which of them each batch takes. Jobs of one priority run
  * in order.
  *
  * <p>A batch takes a slice of time from each queue, so reads get at least half of a full stripe.
- * While commits come, merges and repairs together take no more than {@linkplain #REST a part} of
- * its time, since they share the cores and the disk with all live work. They take less while that
- * is short of cores, and repairs least, since no vote waits for them.
+ * While commits come, merges and repairs take no more than their {@link Share} of its time, since
+ * they share the cores and the disk with all live work.
  */
 final class StripeQueues {
   /** In place of the shard of a job that concerns all of its stripe. */
@@ -30,13 +29,24 @@ final class StripeQueues {
   private static final long LONGEST_SLICE_NANOS = Duration.ofMillis(20).toNanos();
   private static final int JOBS_A_SLICE = 2048;
 
-  /** Merges and repairs may run for one part of so many. */
-  private static final int REST = 4;
+  /** Merges and repairs together may run for one part of so many, and so may repairs alone. */
+  enum Share {
+    /** They have a deadline, and take over the part of a stripe that has none to run. */
+    HURRIED_ALONE(1, 0),
+    /** They have a deadline. */
+    HURRIED(2, 0),
+    USUAL(4, 0),
+    /** Live work waits for cores. Repairs get least, since no vote waits for them. */
+    ON_FULL_CORES(8, 16);
 
-  /** The same while live work waits for cores, and for repairs alone. */
-  private static final int REST_ON_FULL_CORES = 8;
+    private final int parts;
+    private final int partsForRepairs;
 
-  private static final int REST_OF_REPAIRS_ON_FULL_CORES = 16;
+    Share(int parts, int partsForRepairs) {
+      this.parts = parts;
+      this.partsForRepairs = partsForRepairs;
+    }
+  }
 
   /** They may save up their part for so long. */
   private static final long LONGEST_CREDIT_NANOS = Duration.ofMillis(50).toNanos();
@@ -52,7 +62,7 @@ final class StripeQueues {
   record Ran(List<Done> jobs, long mergeNanos, long repairNanos) {}
 
   private final LongSupplier nanoTime;
-  private final BooleanSupplier areCoresFull;
+  private final Supplier<Share> share;
   private final Map<JobPriority, Deque<Queued>> queues = new EnumMap<>(JobPriority.class);
   private final Map<JobPriority, QueueGauge> gauges = new EnumMap<>(JobPriority.class);
 
@@ -62,8 +72,8 @@ final class StripeQueues {
   /** The same for the smaller part. */
   private long repairsPausedUntil;
 
-  StripeQueues(LongSupplier nanoTime, BooleanSupplier areCoresFull) {
-    this.areCoresFull = areCoresFull;
+  StripeQueues(LongSupplier nanoTime, Supplier<Share> share) {
+    this.share = share;
     this.nanoTime = nanoTime;
     pausedUntil = repairsPausedUntil = nanoTime.getAsLong();
     for (JobPriority priority : JobPriority.values()) {
@@ -89,6 +99,10 @@ final class StripeQueues {
 
   boolean isEmpty() {
     return queues.values().stream().allMatch(Deque::isEmpty);
+  }
+
+  boolean hasMergesOrRepairs() {
+    return !queueOf(JobPriority.MERGE).isEmpty() || !queueOf(JobPriority.REPAIR).isEmpty();
   }
 
   /** Thread-safe. */
@@ -176,9 +190,11 @@ final class StripeQueues {
     ran.jobs().forEach(it -> queueOf(it.priority()).remove());
     PRIORITIES.forEach(this::publish);
     long nanos = ran.mergeNanos() + ran.repairNanos();
-    boolean givesWay = nanos > 0 && areCoresFull.getAsBoolean();
-    pausedUntil += (givesWay ? REST_ON_FULL_CORES : REST) * nanos;
-    repairsPausedUntil += givesWay ? REST_OF_REPAIRS_ON_FULL_CORES * ran.repairNanos() : 0;
+    if (nanos > 0) {
+      Share now = share.get();
+      pausedUntil += now.parts * nanos;
+      repairsPausedUntil += now.partsForRepairs * ran.repairNanos();
+    }
   }
 
   void failAll() {

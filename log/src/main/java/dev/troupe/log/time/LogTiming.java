@@ -49,6 +49,9 @@ public final class LogTiming {
   /** Merges and repairs give way while a node's workers or its network wait so long for a core. */
   public static final Duration FULL_CORES = Duration.ofMillis(20);
 
+  /** So long at most they do not, after a death. A longer copy has missed its deadline anyway. */
+  public static final Duration HURRY = Duration.ofSeconds(45);
+
   /** So long a read may take. */
   public static final Duration READ = Duration.ofSeconds(5);
 

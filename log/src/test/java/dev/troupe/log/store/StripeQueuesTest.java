@@ -2,6 +2,7 @@ package dev.troupe.log.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.log.store.StripeQueues.Share;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.disk.MemoryStorage;
 import java.util.EnumMap;
@@ -16,8 +17,8 @@ class StripeQueuesTest {
   private final Entries entries = new OpenStore(new MemoryStorage(), 1, 0, 0).stripe(0);
   private final Map<JobPriority, Long> used = new EnumMap<>(JobPriority.class);
   private long now;
-  private boolean areCoresFull;
-  private final StripeQueues queues = new StripeQueues(() -> now, () -> areCoresFull);
+  private Share share = Share.USUAL;
+  private final StripeQueues queues = new StripeQueues(() -> now, () -> share);
   private int failed;
 
   @Test
@@ -48,7 +49,7 @@ class StripeQueuesTest {
 
   @Test
   void onFullCoresRepairsTakeASixteenthAndWithMergesAnEighth() {
-    areCoresFull = true;
+    share = Share.ON_FULL_CORES;
     add(JobPriority.REPAIR, 60_000, 100_000);
     while (now < 2_000 * MILLI) {
       runBatch(true, 0);
@@ -63,6 +64,17 @@ class StripeQueuesTest {
     assertThat(2 * (percentOf(JobPriority.MERGE) + percentOf(JobPriority.REPAIR)))
         .isBetween(10L, 14L);
     assertThat(used.get(JobPriority.MERGE)).isGreaterThanOrEqualTo(used.get(JobPriority.REPAIR));
+  }
+
+  @Test
+  void withADeadlineTheyTakeHalf() {
+    share = Share.HURRIED;
+    add(JobPriority.REPAIR, 60_000, 100_000);
+    while (now < 2_000 * MILLI) {
+      runBatch(true, 0);
+    }
+
+    assertThat(percentOf(JobPriority.REPAIR)).isBetween(49L, 51L);
   }
 
   @Test
