@@ -6,7 +6,7 @@
 
 1. A pass notes the time and the kinds' rules. It then gets the heads from a majority of the seats, and then has most members confirm its view. The order matters: a size is judged by a head, so the members come last.
 2. A floor only rises, and covers all below it. A home gives up a gap as expired only by taking over another's floor.
-3. An erasure passes over expired records only if all five seats are rid of them, or once a cut says so.
+3. An erasure passes over expired records only once a cut says so. At first it was enough that all five seats were rid of them, but [a former seat can return](bugs/S2850-a-former-seat-brings-an-erased-post-back.md).
 
 **Hiding.** Sweeps have a slack of a sixteenth of the limit, and of an hour at most. Reads used to delete, which made a limit exact. Now a reader sends what its own confirmed head calls expired, and the seat passes over that without changing anything. A node hides nothing after a pause of three seconds, until the members have confirmed its rules. Scans, exports and the reviser see hidden messages, since a raise shows them again.
 

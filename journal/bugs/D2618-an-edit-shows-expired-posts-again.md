@@ -4,8 +4,12 @@
 
 **How it shows.** A room of 400 kB is over its size, and its history begins at post 69. The newest post is edited, and history then begins at post 54. By reading, a sixteenth of the size can come back. No deleted or erased text does. 0.1.0 did not do this. Also, just after a lowered age has its 204, a young room still shows its posts without keys for a few seconds.
 
-**Cause.** `Cutoff` stops hiding by size once a topic has an amendment, since the head's count of bytes is then too high. The pruner deletes only later. For the age, the likely cause is how `HiddenBlocks` treats a log's first block.
+**Cause.** `Cutoff` stops hiding by size once a topic has an amendment, since the head's count of bytes is then too high. The pruner deletes only later. And `HiddenBlocks` took the leap before a log's first block for a gap, which it does not pass while keys may be needed.
 
-**Why it is open.** No fix has been tried. The first amendment could commit what was hidden as a floor.
+**Fix.** The commit that tells the seats of a log's first amendment also cuts the log where readers began (`HiddenBySize`). A cut deletes, so the holder first has the members confirm its rules, as a pass does.
 
-**Test.** `OpenBugsTest#anEditShowsNoExpiredPostAgain` is marked. It runs the case `open/hidden-posts-return` on real nodes.
+**Test.** `RevisedSizesTest#theFirstRevisionShowsNothingAgainThatWasBeyondTheSize`, `ExpiryStoriesTest#aLoweredAgeHidesAYoungTopicsFirstMessagesAtOnce`, and the case `retention/hidden-posts-return`.
+
+**Cost.** Once in the life of a topic that is over its size, its commits wait for a read and a round to the members. If either fails, nothing is cut, and the posts show until their sweep.
+
+**What lost.** A cut in bytes needs no read, but would take the oldest post as soon as an edit had made it shorter. To hide by what the seats weigh would show posts again after each deletion.

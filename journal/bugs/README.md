@@ -857,12 +857,13 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2615](D2615-keys-cannot-be-revoked.md). A leaked key cannot be revoked, and two ports have no TLS (*open*)
 - [L2616](L2616-costs-that-outgrow-their-job.md). Some requests cost far more than their answers (*open*)
 - [L2617](L2617-remainders-of-earlier-fixes.md). Small remainders of earlier fixes (*open*)
-- [D2618](D2618-an-edit-shows-expired-posts-again.md). An edit shows posts again that were beyond their room's size (*open*)
+- [D2618](D2618-an-edit-shows-expired-posts-again.md). An edit shows posts again that were beyond their room's size
 - [D2619](D2619-a-loss-after-a-restore-goes-unrecorded.md). In a cluster that was once restored, lost posts can go unrecorded
-- [T2620](T2620-history-calls-lost-posts-expired.md). History calls lost posts expired (*open*)
+- [T2620](T2620-history-calls-lost-posts-expired.md). History calls lost posts expired
 - [D2660](D2660-a-power-cut-passes-for-a-store-put-back.md). After a power cut, a sound store passes for one that was put back
 - [D2661](D2661-a-short-volume-sets-a-store-aside.md). A short volume or a changed label sets a whole store aside
 - [D2662](D2662-a-post-without-a-sound-copy-is-lost-silently.md). A post without a sound copy is lost, and no loss is recorded
 - [D2663](D2663-saves-from-a-cut-stay-in-too-few-zones.md). Saves from a short cut stay in too few zones (*open*)
 - [D2664](D2664-a-short-pause-makes-commits-narrow.md). A short pause of two nodes makes commits narrow (*open*)
-- [S2576](S2576-an-erased-early-post-comes-back.md). A post that an erasure found expired can come back (*open*)
+- [S2576](S2576-an-erased-early-post-comes-back.md). A post that an erasure found expired can come back
+- [S2850](S2850-a-former-seat-brings-an-erased-post-back.md). A former seat brings back a post that an erasure found expired

@@ -4,8 +4,10 @@
 
 **How it shows.** History shows the first form of a post that had been edited, or that a withdrawal or an erasure's scan had found gone. Seeds 10, 28, 44, 60 and 101 of the first 160 fail so. Each time it is the topic's first or second post, within 50 s of the start. No seed lost a post. It has not been tried on real nodes.
 
-**Cause.** Not traced. The scenario had passed 30 seeds before later changes shifted its random choices. [D2618](D2618-an-edit-shows-expired-posts-again.md) also suspects how a log's first block is treated. The judge may be wrong too.
+**Cause.** The owner's memory. It let go of what was beyond the limits only when it was read, and by the limits of that moment. If nobody asked the owner between a post's expiry and a raise, memory kept the post that the disks had deleted. Only early posts showed it, since any notice empties the memory. The first block and the judge, which were both suspected, had no part in it.
 
-**Why it is open.** No fix has been tried. Begin with `bin/verify sim --scenario expiry --seed 28 --nodes 3 --seconds 120 --trace`.
+**Fix.** Memory keeps nothing across a change of limits (`DurableLog#keep`). A sweep of 600 seeds then showed [S2850](S2850-a-former-seat-brings-an-erased-post-back.md), and one mistake of the judge: it held the kind's age to be raised after all nodes that asked for that had been retired.
 
-**Test.** `SimulateTest#soDoesExpiry` is marked, and runs the same seeds as before. While it is marked, another fault in that scenario fails no build.
+**Test.** `ExpiryStoriesTest#theOwnersMemoryBringsNothingBackAfterARaise`, and `expiry` is among `SimulateTest`'s scenarios again.
+
+**Cost.** After a change of limits, the next readers are served from disk.

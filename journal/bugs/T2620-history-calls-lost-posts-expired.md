@@ -6,6 +6,10 @@
 
 **Cause.** `Histories` takes any missing beginning for an expired one.
 
-**Why it is open.** No fix has been tried.
+**Fix.** A home that gives up a gap as lost keeps its end in a row (`Losses`), and tells it to readers and to homes that repair. The last page of history says `lost` if that lies above the floor, and `expired` only for the rest.
 
-**Test.** `OpenBugsTest#historyDoesNotCallLostPostsExpired` is marked. It runs the case `open/lost-is-called-expired` on real nodes.
+**Test.** `LostBeginningTest`, and the case `disks/lost-is-called-expired`.
+
+**Cost.** One more read for the last page of a topic that lacks its beginning. 0.1.0 passes over the row and the field.
+
+**What lost.** To call every gap above the floor lost needs no row. But 0.1.0 has left such gaps where posts had expired. So a loss that 0.1.0 gave up still passes for expired.

@@ -9,9 +9,10 @@ import java.util.List;
  *     cannot decode, and the request for the next fails with that position.
  * @param more whether older ones can be had, by asking for those before the first of these
  * @param lost whether messages are missing between these and the position that was asked for, as
- *     after a restore from copies of different ages
- * @param expired whether older ones may have been asked for that are not retained. It is false with
- *     {@code more}. A topic in memory does not know where it began, and so mostly says yes
+ *     after a restore from copies of different ages. The last page also says so of older ones that
+ *     every disk has lost
+ * @param expired whether older ones may have been asked for that are beyond a limit. It is false
+ *     with {@code more}. A topic in memory does not know where it began, and so mostly says yes
  */
 public record History<E>(
     List<Event.Published<E>> messages, boolean more, boolean lost, boolean expired) {

@@ -70,8 +70,8 @@ public interface Subscribable<E> {
    * {@link #summary} is, and fails as that does, or if this node cannot decode one.
    *
    * <p>It is meant for erasures, so it passes over nothing that a higher limit could show again. It
-   * has expired messages until the disks have deleted them. While a disk is away, it may start the
-   * topic's owner to have those that are deleted elsewhere put on record as gone.
+   * has expired messages until the disks have deleted them. If it passes over some that no earlier
+   * scan has, it starts the topic's owner, which puts them on record as gone.
    *
    * @param enoughBytes the page ends soon after so many, and after half a MiB in any case
    */

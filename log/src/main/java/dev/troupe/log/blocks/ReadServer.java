@@ -62,7 +62,10 @@ public final class ReadServer {
               asked,
               entries -> entries.blocks().read(shard, fetch, serves).havingForgotten(hasForgotten));
       case LogQuestion.Strays(LogQuestion.Fetch gap) when serves ->
-          answer(from, asked, entries -> entries.blocks().remainsIn(shard, gap));
+          answer(
+              from,
+              asked,
+              entries -> new LogReply.Fetched(entries.blocks().lowestIn(shard, gap), 0, true, 0));
       case LogQuestion.Offer _, LogQuestion.Mentions _ -> offers.onAsked(from, asked);
       case LogQuestion.Names names when serves && seats.counts(shard) ->
           answer(from, asked, entries -> list(entries, shard, names));

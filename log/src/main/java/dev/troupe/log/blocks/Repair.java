@@ -138,7 +138,7 @@ final class Repair {
               this::haveAllReplied, _ -> false, strays -> onStrays(gap, strays));
       ask(new LogQuestion.Strays(gap), goal);
     } else {
-      file(gap, found, gone, goneThrough(replies) <= gap.after());
+      file(gap, found, gone, goneThrough(replies) <= gap.after(), lostThrough(replies));
     }
   }
 
@@ -180,19 +180,23 @@ final class Repair {
                     .thenComparingLong(Block::author))
             .stream()
             .toList();
-    file(gap, best, best.isEmpty() ? gap.through() : 0, false);
+    long lost = best.isEmpty() ? gap.through() : 0;
+    file(gap, best, lost, false, lost);
   }
 
-  /** A gap {@code isUnexplained} unless it has expired, or is on record here or elsewhere. */
-  private void file(Fetch gap, List<Block> found, long gone, boolean isUnexplained) {
-    if (found.isEmpty()
-        && (isUnexplained || isDamage)
-        && !listener.tryRecordLoss(gap.after(), Math.min(gone, gap.through()))) {
+  /**
+   * @param isUnexplained unless the gap has expired, or is on record here or elsewhere
+   * @param lost how far it is known to be lost already
+   */
+  private void file(Fetch gap, List<Block> found, long gone, boolean isUnexplained, long lost) {
+    boolean isLoss = found.isEmpty() && (isUnexplained || isDamage);
+    if (isLoss && !listener.tryRecordLoss(gap.after(), Math.min(gone, gap.through()))) {
       giveUp();
       return;
     }
     onDisk(
         entries -> {
+          entries.blocks().onLost(shard, gap, isLoss ? gone : lost);
           entries.blocks().onFetched(shard, gap, found, gone);
           return entries.blocks().lackOf(shard, name);
         },
@@ -218,6 +222,10 @@ final class Repair {
 
   private static long goneThrough(Map<NodeId, Fetched> replies) {
     return replies.values().stream().mapToLong(Fetched::goneThrough).max().orElse(0);
+  }
+
+  private static long lostThrough(Map<NodeId, Fetched> replies) {
+    return replies.values().stream().mapToLong(Fetched::lostThrough).max().orElse(0);
   }
 
   private static long floorOf(Map<NodeId, Fetched> replies) {

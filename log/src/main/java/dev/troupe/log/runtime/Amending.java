@@ -21,6 +21,9 @@ final class Amending {
   private final Queue<Long> uncommitted = new ArrayDeque<>(1);
   private boolean isUntold;
 
+  /** Null unless the last commit has the log's first amendment. */
+  private @Nullable Chain firstUntold;
+
   /** Null unless new limits wait. */
   private @Nullable KeptLimits limits;
 
@@ -76,12 +79,19 @@ final class Amending {
       committing = waiting;
       waiting = new ArrayList<>(0);
     }
-    onProposed(upkeep);
+    onProposed(next.with(upkeep));
     return upkeep;
   }
 
-  void onProposed(Upkeep upkeep) {
-    isUntold = upkeep.isPending();
+  void onProposed(Chain chain) {
+    isUntold = chain.upkeep().isPending();
+    firstUntold = isUntold && chain.upkeep().amended() == 0 ? chain : null;
+  }
+
+  @Nullable Chain takeFirstUntold() {
+    Chain taken = firstUntold;
+    firstUntold = null;
+    return taken;
   }
 
   List<CompletableFuture<Boolean>> takeChanged() {

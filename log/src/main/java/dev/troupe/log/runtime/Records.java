@@ -8,7 +8,7 @@ import java.util.List;
  * @param after the offset before the first. If that is more than was asked for, those between are
  *     gone
  * @param blockBytes what the first one's block weighs now. A seat reads and sends that in one piece
- * @param floor for {@link DurableKind#doubtIn}: up to this stored offset a seat has deleted all
+ * @param floor for {@link Tip#doubtIn}: up to this stored offset a seat has deleted all
  */
 public record Records(long after, List<LogRecord> all, int blockBytes, long floor) {
   /** For one who needs no weight. */

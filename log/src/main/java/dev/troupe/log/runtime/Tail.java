@@ -59,7 +59,7 @@ final class Tail {
       epoch = epoch.next(random.nextLong(), era, found.newest().last(), last);
     }
     if (found.upkeep().isPending() || amending != null) {
-      amending().onProposed(found.upkeep());
+      amending().onProposed(found.with(epoch));
     }
     KeptLimits next = kept.inheriting(found.keptMillis(), found.keptBytes());
     return new Chain(

@@ -87,6 +87,23 @@ public final class Tip {
     return stored(offset) <= upkeep.cut();
   }
 
+  /**
+   * For an erasure, which must not pass over what could come back. It takes the page that a {@link
+   * #revealing} read above {@code after} has given. If it gives an offset, that page holds only
+   * once the log's holder has {@linkplain HeldLog#cutThrough cut} it there.
+   *
+   * <p><b>Invariant:</b> an expired record is gone for good only below an acknowledged cut. It is
+   * not enough that no seat has it, since a former one may return with its disk.
+   */
+  public OptionalLong doubtIn(long after, Records page) {
+    long through = Math.min(stored(page.after()), Math.max(page.floor(), upkeep.cut()));
+    if (through <= stored(after) || (through <= upkeep.cut() && isDecided)) {
+      return OptionalLong.empty();
+    }
+    // One cut for all that has expired saves the reads that follow theirs.
+    return OptionalLong.of(shown(Math.max(through, Math.min(page.floor(), end.offset()))));
+  }
+
   /** A random number, which changes only after a restore or a loss of logs. */
   public long epoch() {
     return epoch.id();

@@ -88,6 +88,7 @@ public final class Blocks {
   private final Amender amender;
   private final Pruner pruner;
   private final RunRows runs;
+  private final Losses losses;
   private final Remains remains;
 
   Blocks(Entries entries, Draft draft, RunRows runs, Remains remains) {
@@ -95,6 +96,7 @@ public final class Blocks {
     this.remains = remains;
     this.entries = entries;
     this.draft = draft;
+    losses = new Losses(draft);
     amender = new Amender(entries, this);
     pruner = new Pruner(entries, draft, runs, remains);
   }
@@ -120,6 +122,7 @@ public final class Blocks {
     boolean hasChangedRows = shared < Math.max(slot.top, slot.whole);
     if (hasChangedRows) {
       pruner.forgetAbove(slot, shared);
+      losses.forgetAbove(slot, shared);
     }
     if (chain != null && before.newest().count() > 0) {
       hasChangedRows |= onReplaced(slot, before.newest(), chain);
@@ -188,6 +191,14 @@ public final class Blocks {
       slot.whole = Math.max(slot.whole, Math.min(goneThrough, asked.through()));
       found.stream().filter(it -> it.last() > slot.whole).forEach(it -> file(slot, it));
       entries.write(slot);
+    }
+  }
+
+  /** What is given up of that gap has not expired: it is lost, up to this offset. */
+  public void onLost(int shard, Fetch asked, long through) {
+    LogSlot slot = entries.slot(shard, asked.name());
+    if (isOf(slot, asked.epoch())) {
+      losses.add(slot, Math.min(through, asked.through()));
     }
   }
 
@@ -379,28 +390,12 @@ public final class Blocks {
     assert found.isEmpty() || found.getFirst().last() > slot.floor : "it serves below its floor";
     List<Block> blocks =
         found.stream().map(it -> fetch.keysOnly() ? it.withoutPayloads() : it).toList();
-    return new Fetched(blocks, Math.min(gone, through), isOfRoster, Math.min(floor, shared));
-  }
-
-  /** The answer to {@link dev.troupe.log.wire.LogQuestion.Strays}. */
-  public Fetched remainsIn(int shard, Fetch gap) {
-    LogSlot slot = entries.slot(shard, gap.name());
-    if (!(slot.entry.head().chain() instanceof Chain chain)) {
-      return new Fetched(List.of(), gap.through(), true, 0);
-    }
-    List<Block> lowest = lowestIn(shard, gap.above(Math.max(gap.after(), slot.floor)));
-    Block newest = chain.newest();
-    long noneThrough =
-        newest.hasRecords() ? Math.min(gap.through(), newest.after()) : gap.through();
-    long floor =
-        isEmptied(newest) && gap.known().vouchesFor(newest) && isOldest(slot, newest)
-            ? newest.last()
-            : slot.floor;
-    return new Fetched(
-        lowest,
-        lowest.isEmpty() ? noneThrough : gap.after(),
-        true,
-        Math.min(floor, chain.epoch().sharedThrough(gap.epoch())));
+    boolean mayPassALoss =
+        gone > Math.max(fetch.after(), floor)
+            && (found.isEmpty() || found.getFirst().previous() != Block.NOBODY);
+    return new Fetched(blocks, Math.min(gone, through), isOfRoster, Math.min(floor, shared))
+        .withLostThrough(
+            mayPassALoss ? Math.min(losses.through(slot), Math.min(gone, through)) : 0);
   }
 
   /** The first filed block within a gap, or else the first stray. */

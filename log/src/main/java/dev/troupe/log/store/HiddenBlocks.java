@@ -22,7 +22,8 @@ record HiddenBlocks(Blocks blocks, LogSlot slot, Hiding hiding) {
     }
     for (Block young :
         blocks.consecutive(slot, low, through, Blocks.EFFORT_BYTES, Detail.OUTLINES)) {
-      if (young.after() > low || !hiding.hides(young)) {
+      boolean followsAGap = young.after() > low && young.previous() != Block.NOBODY;
+      if (followsAGap || !hiding.hides(young)) {
         break;
       }
       low = young.last();

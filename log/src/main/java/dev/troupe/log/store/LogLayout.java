@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * 'f' shard                    its {@link Floor}
  * 'h' shard name               a format byte, a {@link LogSlot}'s figures, its entry, its last run
  * 'j' shard                    its rows have all changes below this number of the journal
+ * 'l' shard name               the end of the last of its {@link Losses}
  * 'm' shard                    the view of the group's step since which this store has merged
  * 'p' number                   a format byte and one of the {@link FormerPages}
  * 'r' time shard name          the name's first reminder is due then
@@ -77,6 +78,10 @@ final class LogLayout {
 
   static byte[] damageKey(int shard, Bytes name) {
     return prefix((byte) 'd', shard, name, 0).array();
+  }
+
+  static byte[] lossKey(int shard, Bytes name) {
+    return prefix((byte) 'l', shard, name, 0).array();
   }
 
   static byte[] strayKey(int shard, Bytes name, Mark end) {

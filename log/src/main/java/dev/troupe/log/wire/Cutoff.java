@@ -63,7 +63,7 @@ public record Cutoff(long millis, List<Rule> rules) {
   /** What a reader who has confirmed that chain is not to be shown. */
   public Hiding hiding(Bytes name, Chain chain) {
     KeptLimits kept = keptOf(name, chain);
-    // Only its seats know what an amended log weighs.
+    // Only its seats know what an amended log weighs. What was hidden until then has been cut.
     long bytesBefore = chain.upkeep().amended() > 0 ? 0 : chain.newest().bytesBefore();
     return new Hiding(
         millis - kept.millis(),

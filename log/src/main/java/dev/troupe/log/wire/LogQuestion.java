@@ -65,10 +65,7 @@ public sealed interface LogQuestion {
     }
   }
 
-  /**
-   * Return the lowest blocks that you have within a gap, though nobody vouches for them. In place
-   * of how far they are gone, tell how far you have none at all, not even in your head.
-   */
+  /** Return the lowest blocks that you have within a gap, though nobody vouches for them. */
   record Strays(Fetch gap) implements LogQuestion {}
 
   /** From a spare to a home: merge these, and fetch what you then lack. */

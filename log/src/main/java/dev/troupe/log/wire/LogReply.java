@@ -15,6 +15,7 @@ public sealed interface LogReply {
    * @param hasForgotten whether it has lost its store, and has yet to fetch all its blocks again
    * @param floor all records up to this offset have expired for good, be they asked for or not
    * @param goneBytes of all that was ever appended, at least so much has expired or was replaced
+   * @param lostThrough if it is above the floor, some of those that are gone up to here were lost
    */
   record Fetched(
       List<Block> blocks,
@@ -22,18 +23,23 @@ public sealed interface LogReply {
       boolean isOfRoster,
       boolean hasForgotten,
       long floor,
-      long goneBytes)
+      long goneBytes,
+      long lostThrough)
       implements LogReply {
     public Fetched(List<Block> blocks, long goneThrough, boolean isOfRoster, long floor) {
-      this(blocks, goneThrough, isOfRoster, false, floor, 0);
+      this(blocks, goneThrough, isOfRoster, false, floor, 0, 0);
     }
 
     public Fetched havingForgotten(boolean has) {
-      return new Fetched(blocks, goneThrough, isOfRoster, has, floor, goneBytes);
+      return new Fetched(blocks, goneThrough, isOfRoster, has, floor, goneBytes, lostThrough);
     }
 
     public Fetched withGoneBytes(long bytes) {
-      return new Fetched(blocks, goneThrough, isOfRoster, hasForgotten, floor, bytes);
+      return new Fetched(blocks, goneThrough, isOfRoster, hasForgotten, floor, bytes, lostThrough);
+    }
+
+    public Fetched withLostThrough(long offset) {
+      return new Fetched(blocks, goneThrough, isOfRoster, hasForgotten, floor, goneBytes, offset);
     }
   }
 

@@ -166,7 +166,7 @@ final class EntityReviser<E> implements Reviser<E> {
   public void keep(TopicLimits limits, Ticket ticket) {
     long millis = limits.age() == null ? 0 : limits.age().toMillis();
     long bytes = limits.bytes() == null ? 0 : Math.min(limits.bytes(), KeptLimits.UNLIMITED);
-    add(ticket, _ -> log.held().keep(millis, bytes), (head, _) -> publisher.accept(ticket, head));
+    add(ticket, _ -> log.keep(millis, bytes), (head, _) -> publisher.accept(ticket, head));
   }
 
   private <T> void add(

@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -137,16 +138,11 @@ final class Summaries {
 
   private CompletableFuture<Boolean> endDoubt(
       String id, Tip tip, long after, Records page, Function<Position, CompletableFuture<?>> cut) {
-    if (page.after() <= after) {
-      return completedFuture(true);
-    }
-    return onAWorker(logs.doubtIn(id, tip, after, page))
-        .thenCompose(
-            doubt ->
-                doubt.isEmpty()
-                    ? completedFuture(true)
-                    : cut.apply(new Position(tip.epoch(), doubt.getAsLong()))
-                        .thenCompose(_ -> checkCut(id, doubt.getAsLong())));
+    OptionalLong doubt = tip.doubtIn(after, page);
+    return doubt.isEmpty()
+        ? completedFuture(true)
+        : cut.apply(new Position(tip.epoch(), doubt.getAsLong()))
+            .thenCompose(_ -> checkCut(id, doubt.getAsLong()));
   }
 
   private CompletableFuture<Boolean> checkCut(String id, long offset) {

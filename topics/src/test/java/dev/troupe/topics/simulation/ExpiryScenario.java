@@ -86,6 +86,10 @@ public final class ExpiryScenario implements Scenario {
 
   private final Set<ExpiringTopic> unread = new LinkedHashSet<>();
   private final List<Runnable> returns = new ArrayList<>();
+
+  /** Those that have been started with the higher age. */
+  private final Set<Machine> deployed = new LinkedHashSet<>();
+
   private Duration statedAge = BRIEF;
   private Duration kindsAge = BRIEF;
   private long lastId;
@@ -111,6 +115,9 @@ public final class ExpiryScenario implements Scenario {
   public void boot(SimulatedNode node) {
     disks.onBoot(node);
     cluster.nodes.boot(node);
+    if (statedAge.equals(LASTING)) {
+      deployed.add(node.machine());
+    }
     node.part(SimulatedProcesses.class).remote().codec().register(Order.class);
     node.attach(
         new Declared(
@@ -323,8 +330,12 @@ public final class ExpiryScenario implements Scenario {
     }
   }
 
-  /** A raise holds once most members have its view. */
+  /** A raise holds once most members have its view, and until all that ask for it are retired. */
   private void noteRaise() {
+    if (deployed.stream().allMatch(Machine::isRetired)) {
+      kindsAge = BRIEF;
+      return;
+    }
     List<View> raised =
         simulation.nodes().stream()
             .flatMap(node -> node.view().stream())

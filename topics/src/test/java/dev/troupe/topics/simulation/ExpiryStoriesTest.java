@@ -9,10 +9,12 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network;
 import dev.troupe.log.protocol.HolderProtocol;
 import dev.troupe.log.simulation.LogDisk;
+import dev.troupe.topics.Numbering;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Reviser;
 import dev.troupe.topics.TopicLimits;
 import dev.troupe.topics.simulation.RevisedCluster.Keep;
+import dev.troupe.topics.simulation.RevisedCluster.Say;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -166,11 +168,31 @@ class ExpiryStoriesTest {
     assertThatTheSecretIsGone();
   }
 
+  /** S2850. */
   @Test
-  void aScanCommitsNothingIfNoSeatHasWhatItPassesOver() {
+  void andForAFormerSeatThatReturns() {
+    expireWhileASeatIsDown(0);
+    Machine former = seat(0);
+    texts().simulation.runUntil(ofMinutes(12), () -> !texts().seats().contains(former));
+    run(ofSeconds(10));
+
+    assertThat(scanFrom(seat(1))).isEmpty();
+
+    texts().kept = ofDays(1);
+    restart(seat(3));
+    texts().start(former);
+    run(RevisedCluster.TO_SETTLE);
+    assertThat(texts().seats()).contains(former);
+    assertThatTheSecretIsGone();
+  }
+
+  @Test
+  void aScanCommitsNothingIfAnEarlierOneHasPassedOverTheSame() {
     startWithTexts(1);
     restart(seat(3));
-    run(TO_EXPIRE.plus(RevisedCluster.TO_SETTLE));
+    run(TO_EXPIRE);
+    assertThat(scanFrom(seat(1))).isEmpty();
+    run(RevisedCluster.TO_SETTLE);
     var heads = LogDisk.of(seat(0)).entries();
 
     assertThat(scanFrom(seat(1))).isEmpty();
@@ -208,6 +230,33 @@ class ExpiryStoriesTest {
 
     assertThat(texts().history()).contains("second");
     assertThatTheSecretIsGone();
+  }
+
+  /** S2576. Nobody asks the owner between the expiry and the raise. */
+  @Test
+  void theOwnersMemoryBringsNothingBackAfterARaise() {
+    start(1, ofSeconds(10));
+    long secret = RevisedCluster.offsetIn(texts().ask(null, it -> new Say("secret", it)));
+    run(ofSeconds(15));
+    texts().simulation.machines().forEach(this::scanFrom); // That brings their sweeps forward.
+    run(ofSeconds(15));
+    assertThat(texts().withdraw(secret)).isEqualTo(Reviser.GONE);
+
+    keep(ofDays(1));
+
+    assertThat(texts().history()).isEmpty();
+  }
+
+  /** D2618. They have no keys, and are younger than a key lasts. */
+  @Test
+  void aLoweredAgeHidesAYoungTopicsFirstMessagesAtOnce() {
+    started = new RevisedCluster(1, ofDays(1), Numbering.FROM_TIME_OF_DAY);
+    TEXTS.forEach(text -> texts().ask(null, it -> new Say(text, it)));
+    run(ofSeconds(20));
+
+    keep(ofSeconds(10));
+
+    assertThat(texts().history()).isEmpty();
   }
 
   /** Every seat has had it. */

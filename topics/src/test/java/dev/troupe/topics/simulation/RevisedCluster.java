@@ -14,6 +14,7 @@ import dev.troupe.topics.EntityTopic;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Key;
+import dev.troupe.topics.Numbering;
 import dev.troupe.topics.Publisher;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Reviser;
@@ -65,9 +66,15 @@ final class RevisedCluster {
   /** The age that nodes state from now on. */
   Duration kept;
 
+  private final Numbering numbering;
   private final Map<Integer, EntityTopics<Request, String>> kinds = new HashMap<>();
 
   RevisedCluster(long seed, Duration kept) {
+    this(seed, kept, Numbering.FROM_ONE);
+  }
+
+  RevisedCluster(long seed, Duration kept, Numbering numbering) {
+    this.numbering = numbering;
     this.kept = kept;
     cluster = TopicCluster.startDurable(seed, 5, TopicCluster.AMPLE);
     simulation = cluster.simulation();
@@ -197,7 +204,7 @@ final class RevisedCluster {
                 String.class,
                 Editor::new,
                 KeepAliveOptions.DEFAULT,
-                Durability.DEFAULT.withAge(kept)));
+                Durability.DEFAULT.withAge(kept).withNumbering(numbering)));
   }
 
   private static final class Editor implements Behavior<Request> {

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.log.simulation.LogDisk;
 import dev.troupe.topics.Event;
+import dev.troupe.topics.History;
+import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.ScanPage;
 import dev.troupe.topics.TopicLimits;
@@ -19,6 +21,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** D2438. A topic's size is what it keeps now. No message here has a key, which would keep it. */
 class RevisedSizesTest {
@@ -77,6 +81,28 @@ class RevisedSizesTest {
     }
   }
 
+  /** D2618. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFirstRevisionShowsNothingAgainThatWasBeyondTheSize(boolean withdraws) {
+    keep(400_000);
+    spam(100);
+    nodes.simulation.runFor(TO_SETTLE);
+    spam(4);
+    long oldest = oldestInHistory() + 1; // Any commit takes one more beyond the size.
+    assertThat(messages()).as("with the hidden ones").hasSizeGreaterThan(100);
+
+    Receipt receipt =
+        withdraws
+            ? nodes.withdraw(oldest + 50)
+            : nodes.ask(null, it -> new Replace(oldest, "short", it));
+
+    assertThat(receipt).isInstanceOf(Receipt.Accepted.class);
+    assertThat(oldestInHistory()).isEqualTo(oldest);
+    nodes.simulation.runFor(TO_SETTLE);
+    assertThat(oldestInHistory()).isEqualTo(oldest);
+  }
+
   @Test
   void aTopicThatHasFilledItsShareOfTheDisksGoesOnOnceThatIsWithdrawn() {
     say("first");
@@ -98,6 +124,15 @@ class RevisedSizesTest {
     Receipt receipt = nodes.cluster.await(nodes.topic(0).submit(null, it -> new Say("hi", it)));
     nodes.simulation.runFor(Duration.ofMillis(500));
     return receipt;
+  }
+
+  private long oldestInHistory() {
+    History<String> page = nodes.retried(it -> nodes.topic(it).history(null, 1000, null));
+    while (page.more()) {
+      Position before = page.messages().getFirst().position();
+      page = nodes.retried(it -> nodes.topic(it).history(before, 1000, null));
+    }
+    return page.messages().getFirst().position().offset();
   }
 
   private void keep(long bytes) {

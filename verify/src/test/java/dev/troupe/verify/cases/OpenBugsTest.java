@@ -21,13 +21,6 @@ class OpenBugsTest {
 
   @Test
   @Cores(2)
-  @KnownBug(value = "T2620", race = true)
-  void historyDoesNotCallLostPostsExpired() {
-    assertPasses("open/lost-is-called-expired");
-  }
-
-  @Test
-  @Cores(2)
   @KnownBug(value = "D2585", race = true)
   void aWithdrawalOnFullDisksLeavesItsTopicReadable() {
     assertPasses("open/full-disks-and-a-withdrawal");
@@ -59,13 +52,6 @@ class OpenBugsTest {
   @KnownBug(value = "C2590", race = true)
   void oldCodeCanRemoveAnEntryThatNewCodeHasStored() {
     assertPasses("open/rollback-blocks-removal");
-  }
-
-  @Test
-  @Cores(2)
-  @KnownBug(value = "D2618", race = true)
-  void anEditShowsNoExpiredPostAgain() {
-    assertPasses("open/hidden-posts-return");
   }
 
   @Test

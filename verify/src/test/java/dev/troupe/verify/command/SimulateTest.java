@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Violation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.suite.Cores;
 import dev.troupe.suite.Suite;
 import dev.troupe.testkit.cluster.JavaCommand;
@@ -34,7 +33,7 @@ class SimulateTest {
   private record Run(int status, String output) {}
 
   static Stream<String> scenarios() {
-    return Scenarios.all().keySet().stream().filter(name -> !name.equals("expiry"));
+    return Scenarios.all().keySet().stream();
   }
 
   @ParameterizedTest
@@ -46,14 +45,6 @@ class SimulateTest {
     Run run = run(new Simulate(), "--scenario " + name + " --seed 1 --seeds " + seeds);
 
     assertThat(run.status).as(run.output).isZero();
-  }
-
-  /** A small machine may run no seed that shows it. */
-  @Test
-  @Cores(Cores.SPARE)
-  @KnownBug(value = "S2576", race = true)
-  void soDoesExpiry() {
-    aScenarioHoldsUnderRandomFaults("expiry");
   }
 
   @ParameterizedTest
