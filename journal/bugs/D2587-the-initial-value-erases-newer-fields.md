@@ -6,6 +6,8 @@
 
 **Cause.** `RecordKind` keeps unknown fields only if the value that it found was the initial one too.
 
-**Why it is open.** No fix has been tried. One is to delete only if nothing was carried over. Deleting then needs a method of its own.
+**Fix.** A commit of the initial value carries unknown fields over like any other, and deletes the record only if there were none. `RecordPromise#delete` erases all, as `Saved#clear` does. The chat's erasure of read marks uses that.
 
-**Test.** `OpenBugsTest#aCommitOfTheInitialValueKeepsANewerVersionsFields` is marked. It runs the case `open/initial-value-erases-new-fields` on real nodes.
+**Test.** `RecordVersionsTest`, and the case `saves/initial-value-erases-new-fields`.
+
+**Cost.** A program that commits the initial value in order to delete must call `delete` to be rid of another version's fields too.

@@ -1,11 +1,22 @@
-"""Records without an entity. Each case returns whether its bug shows."""
-import time
+"""Two versions of an application that write one record."""
 from rig import beside, library
-FINDS = ['record-crowd-ends-node']
+
+FINDS = ["initial-value-erases-new-fields"]
+
+
 class Rig(library.Rig):
-    sources = beside(__file__, 'Heavy.java')
-def record_crowd_ends_node(r, control):
-    """One node reads 20 records of 400 kB, 10,000 times at once, with a heap of 2 GB. The control makes 100 reads."""
-    r.app = 'Heavy'; r.flags += ['-Xmx2g', '-XX:-UseSerialGC', '-XX:+UseG1GC', '-XX:ActiveProcessorCount=2']; n1, *_ = r.up(3)
-    n1.ok('fill', 20, 400_000); print(n1('crowd', 20, 100 if control else 10_000, t=90)); time.sleep(3)
-    print('n1', 'lives' if n1.alive() else f'has exited with {n1.p.returncode}'); return not n1.alive()
+    sources = beside(__file__, "Credits.java")
+
+
+def initial_value_erases_new_fields(r, control):
+    """In a rolling deploy the new version stores a plan beside the credits. The old version spends the last credit; in the control, all but one."""
+    r.app, r.flags = "Credits", ["-XX:ActiveProcessorCount=2", "-Xmx512m", "-Dnew=n2,n3"]
+    old, new, _ = r.up(3)
+    for sort in "record", "saved":
+        new.ok("subscribe", sort, "ada")
+    spent = 4 if control else 5
+    old.ok("spend", "record", "ada", spent)
+    old.ok("spend", "saved", "ada", spent)
+    found = {sort: new.ok("read", sort, "ada") for sort in ("record", "saved")}
+    print(found)
+    return "gold" not in found["record"]

@@ -23,8 +23,8 @@ public interface RecordPromise<S> {
 
   /**
    * Replaces the record. Fields that only another version of the application knows are carried
-   * over. The store's initial value takes no room, so committing it deletes the record. Once a
-   * commit has succeeded, another may follow.
+   * over. The store's initial value takes no room, so committing it deletes a record that has no
+   * such fields. Once a commit has succeeded, another may follow.
    *
    * @return fails with {@link RecordFencedException} if the promise no longer holds. After any
    *     failure the commit may yet take effect, and the next promise tells whether it has
@@ -34,4 +34,10 @@ public interface RecordPromise<S> {
    * @throws IllegalStateException if an earlier commit of this promise has not succeeded
    */
   CompletableFuture<RecordCommit> commit(S next);
+
+  /**
+   * Commits the store's initial value, and erases what only another version knows too. It fails as
+   * {@link #commit} does.
+   */
+  CompletableFuture<RecordCommit> delete();
 }

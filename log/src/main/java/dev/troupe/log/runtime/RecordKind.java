@@ -137,6 +137,9 @@ final class RecordKind<S> implements RecordStore<S> {
     /** What was found, with the next commit's version. Null until the last one has succeeded. */
     private volatile @Nullable Head base;
 
+    /** If so, nothing is left to carry over. */
+    private volatile boolean isDeleted;
+
     Promise(String id, Head head, long era) {
       this.id = id;
       this.era = era;
@@ -162,9 +165,18 @@ final class RecordKind<S> implements RecordStore<S> {
 
     @Override
     public CompletableFuture<RecordCommit> commit(S next) {
-      Bytes state = encode(next);
+      return store(encode(Objects.requireNonNull(next, "next")));
+    }
+
+    @Override
+    public CompletableFuture<RecordCommit> delete() {
+      return store(Bytes.EMPTY);
+    }
+
+    private CompletableFuture<RecordCommit> store(Bytes state) {
       values.checkSavable(id, state, holder.copiesOfRecords(), MAX_BYTES);
       Head proposed = takeBase().withState(state).withReminders(List.of());
+      isDeleted |= state.length() == 0;
       String name = prefix + id;
       return write(
           name,
@@ -191,12 +203,15 @@ final class RecordKind<S> implements RecordStore<S> {
     }
 
     private Bytes encode(S next) {
-      if (Objects.requireNonNull(next, "next").equals(values.initial)) {
-        return value.equals(next) && !values.isOwn(value, found) ? found : Bytes.EMPTY;
-      }
       Bytes own = values.encode(next);
-      boolean isAllKnown = found.length() == 0 || own.equals(found) || values.isOwn(value, found);
-      return isAllKnown ? own : values.carryOver(id, found, own);
+      boolean isAllKnown =
+          isDeleted || found.length() == 0 || own.equals(found) || values.isOwn(value, found);
+      boolean isInitial = next.equals(values.initial);
+      if (!isAllKnown && isInitial && value.equals(next)) {
+        return found;
+      }
+      Bytes whole = isAllKnown ? own : values.carryOver(id, found, own);
+      return isInitial && whole.equals(own) ? Bytes.EMPTY : whole;
     }
   }
 }

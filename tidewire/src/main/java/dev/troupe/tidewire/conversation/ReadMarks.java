@@ -123,7 +123,7 @@ public final class ReadMarks {
                     ? records.promise(user)
                     : CompletableFuture.failedFuture(
                         new TimeoutException("Marks are being written")))
-        .thenApply(promise -> () -> promise.commit(Marks.NONE));
+        .thenApply(promise -> promise::delete);
   }
 
   private CompletableFuture<Marks> read(String user, int readsLeft) {

@@ -3,6 +3,7 @@ package dev.troupe.tidewire.conversion;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toMap;
 
+import dev.troupe.log.RecordPromise;
 import dev.troupe.log.RecordStore;
 import dev.troupe.node.Node;
 import dev.troupe.process.Behavior;
@@ -111,7 +112,7 @@ final class EarlierStore {
   }
 
   CompletableFuture<?> dropNotes(String user) {
-    return notes.promise(user).thenCompose(promise -> promise.commit(Notes.NONE));
+    return notes.promise(user).thenCompose(RecordPromise::delete);
   }
 
   CompletableFuture<?> dropJoins(String user) {

@@ -158,6 +158,11 @@ final class Replicas {
       return result;
     }
 
+    @Override
+    public CompletableFuture<RecordCommit> delete() {
+      return commit(Stays.NONE);
+    }
+
     private void accept(
         Seat seat, Head head, AtomicInteger copies, CompletableFuture<RecordCommit> result) {
       if (!seat.isAway && seat.promised <= ballot) {

@@ -34,13 +34,6 @@ class OpenBugsTest {
   }
 
   @Test
-  @Cores(2)
-  @KnownBug("D2587")
-  void aCommitOfTheInitialValueKeepsANewerVersionsFields() {
-    assertPasses("open/initial-value-erases-new-fields");
-  }
-
-  @Test
   @Cores(3)
   @KnownBug(value = "R2588", race = true)
   void offersOverflowNoSmallMailbox() {
