@@ -6,6 +6,8 @@
 
 **Cause.** A closing node waits for its outboxes, but processes that nobody supervises run on, and send after that wait.
 
-**Why it is open.** No fix has been tried. One is to end those processes before the last wait.
+**Fix.** The last wait first ends every process, and lets no other begin (`endAll`). What they have sent still leaves, as after any other end. Only the closing of the engine drops it, and the node then logs an error.
 
-**Test.** `LostLastSendsTest#whatAProcessSendsByNameAsItsNodeClosesIsHandled` is marked as a race.
+**Test.** `LostLastSendsTest#whatAProcessSendsByNameAsItsNodeClosesIsHandled`.
+
+**Cost.** None in time. A process that nobody supervises no longer runs during that wait.

@@ -833,7 +833,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2583](D2583-a-damaged-post-takes-its-neighbours.md). A damaged post takes its neighbours with it (*open*)
 - [D2585](D2585-a-withdrawal-on-full-disks.md). A withdrawal on full disks makes its topic unreadable (*open*)
 - [D2586](D2586-recover-moved-comes-too-late.md). `recover --moved` has no effect if most voters stay on their machines (*open*)
-- [D2587](D2587-the-initial-value-erases-newer-fields.md). Committing a record's initial value erases a newer version's fields (*open*)
+- [D2587](D2587-the-initial-value-erases-newer-fields.md). Committing a record's initial value erases a newer version's fields
 - [R2588](R2588-offers-overflow-a-tiny-mailbox.md). Concurrent offers overflow a very small mailbox (*open*)
 - [C2590](C2590-old-code-cannot-remove-a-newer-entry.md). After a rollback, an entry with a newer field cannot be removed (*open*)
 - [W2591](W2591-the-demo-shows-a-quiet-room-as-lost.md). The demo shows a quiet room as lost (*open*)
@@ -843,7 +843,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [W2760](W2760-a-notice-of-a-mark-is-lost-with-its-node.md). A notice of a read mark is lost with its node
 - [W2598](W2598-presence-is-late-in-a-crowd.md). Presence is late in a crowd
 - [L2600](L2600-a-node-stays-behind-after-a-surge.md). A node never catches up after a surge (*open*)
-- [N2601](N2601-sends-by-name-are-lost-as-a-node-closes.md). Sends by name are lost as their node closes (*open*)
+- [N2601](N2601-sends-by-name-are-lost-as-a-node-closes.md). Sends by name are lost as their node closes
 - [W2604](W2604-a-slow-check-stalls-a-moving-room.md). One author's slow check stalls a room while it moves (*open*)
 - [T2605](T2605-a-hanging-export-holds-up-its-node.md). An export that hangs holds up all topics of its node (*open*)
 - [D2607](D2607-a-pod-stays-pending-while-a-zone-is-down.md). A pod stays `Pending` while a zone is down (*open*)

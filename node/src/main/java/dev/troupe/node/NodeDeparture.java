@@ -12,6 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -244,7 +245,10 @@ final class NodeDeparture implements Health.Rest {
    */
   void stopKeptProcesses() {
     if (lifetime.wasAskedToStop()) {
-      awaitLastSends();
+      Lifetime.await(
+          names.whenOutboxesAreEmpty(),
+          NodeTiming.LAST_SENDS,
+          "Sending the messages that are waiting");
       Lifetime.await(
           names.whenStartsAreWritten(),
           NodeTiming.LAST_STARTS,
@@ -259,20 +263,20 @@ final class NodeDeparture implements Health.Rest {
     }
   }
 
-  /** Stop hooks send too, so this waits again once the supervised processes have ended. */
-  void finishLastSends() {
-    awaitLastSends();
-    if (!names.whenOutboxesAreEmpty().isDone()) {
+  /**
+   * Stop hooks send too, so this waits again once the supervised processes have ended. It first
+   * ends all others, which would go on sending.
+   *
+   * @param endAll does both, and tells whether all has left within that time
+   */
+  void finishLastSends(Predicate<Duration> endAll) {
+    long dropped = names.undelivered();
+    boolean areSent =
+        lifetime.wasAskedToStop()
+            ? endAll.test(NodeTiming.LAST_SENDS)
+            : names.whenOutboxesAreEmpty().isDone();
+    if (!areSent || names.undelivered() > dropped) {
       LOG.error("This node ends while messages still wait for their receivers. They are lost");
-    }
-  }
-
-  private void awaitLastSends() {
-    if (lifetime.wasAskedToStop()) {
-      Lifetime.await(
-          names.whenOutboxesAreEmpty(),
-          NodeTiming.LAST_SENDS,
-          "Sending the messages that are waiting");
     }
   }
 

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.Kept;
 import dev.troupe.node.fixture.InJvmCluster;
@@ -16,7 +15,6 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.LoggerFactory;
@@ -49,9 +47,10 @@ class LostLastSendsTest {
     assertThat(log.list).anyMatch(line -> line.getMessage().startsWith("This node ends while"));
   }
 
-  /** Each word goes to a room that has yet to be started, so some are always on their way. */
+  /**
+   * N2601. Each word goes to a room that has yet to be started, so some are always on their way.
+   */
   @Test
-  @KnownBug(value = "N2601", race = true, failsWith = ConditionTimeoutException.class)
   void whatAProcessSendsByNameAsItsNodeClosesIsHandled(@TempDir Path folder) {
     Set<String> handled = ConcurrentHashMap.newKeySet();
     var sent = new AtomicInteger();

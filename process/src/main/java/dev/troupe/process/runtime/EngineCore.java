@@ -14,6 +14,7 @@ import dev.troupe.process.spi.SenderOutbox;
 import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.process.time.Clock;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ abstract class EngineCore implements RemotingEngine, AutoCloseable {
   final Overdrafts overdrafts;
   final SenderOutboxes outboxes = new SenderOutboxes(this);
   volatile boolean closing;
+  private volatile boolean endsAll;
   private volatile boolean closed;
   private @Nullable Observer observer;
 
@@ -126,12 +128,45 @@ abstract class EngineCore implements RemotingEngine, AutoCloseable {
     return awaitInRealTime(scheduler::isQuiet, timeout);
   }
 
+  /**
+   * Ends every process with {@link Reason#SHUTDOWN}, and lets no other begin. It then waits, in
+   * real time, for what they and any threads have sent to leave its outboxes, which {@link #close}
+   * would drop. Returns false if some has not when {@code timeout} has passed.
+   */
+  public final boolean endAll(Duration timeout) {
+    endsAll = true;
+    Caller.aboutToBlock();
+    var dying = new ArrayDeque<Process<?>>();
+    table.forEach(
+        pid -> {
+          if (pid instanceof Process<?> process) {
+            process.terminate(Reason.SHUTDOWN);
+            dying.add(process);
+          }
+        });
+    awaitInRealTime(
+        () -> { // One that is in a turn may still be adding to its outbox.
+          while (dying.peek() instanceof Process<?> first && first.isBuried()) {
+            dying.remove();
+          }
+          return dying.isEmpty() && outboxes.waitingBytes() == 0;
+        },
+        timeout);
+    return outboxes.waitingBytes() == 0;
+  }
+
+  /** Whether every process is about to end, or has. */
+  final boolean endsAll() {
+    return endsAll;
+  }
+
   /** Ends every process with {@link Reason#SHUTDOWN}, and then the workers. */
   @Override
   public final void close() {
     if (closed) {
       return;
     }
+    endsAll = true;
     closed = true;
     Caller.aboutToBlock();
     table.forEach(pid -> pid.terminate(Reason.SHUTDOWN));

@@ -395,7 +395,7 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
    * Returns true if the process traps this exit signal. Otherwise the signal has had its effect.
    */
   private synchronized boolean trapsOrObeys(Reason reason, boolean byDeathElsewhere) {
-    if (engine.isClosed()) {
+    if (engine.endsAll()) {
       // Everyone is about to end. A supervisor must not take the first to go for a failure.
       terminate(Reason.SHUTDOWN);
     } else if (trapping) {

@@ -129,7 +129,7 @@ record Spawning<T>(
     } else {
       engine.table.add(process);
     }
-    if (engine.isClosed()) {
+    if (engine.endsAll()) {
       process.terminate(Reason.SHUTDOWN);
       throw new IllegalStateException("Node " + engine.id() + " has been closed");
     }
