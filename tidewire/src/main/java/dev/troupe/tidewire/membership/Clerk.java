@@ -121,6 +121,8 @@ final class Clerk implements Behavior<ClerkMessage> {
   @Override
   public void onMessage(Context<ClerkMessage> context, ClerkMessage message) {
     switch (message) {
+      // A move waits for the work in hand, which would never end. The sender repeats its change.
+      case Amend change when office.isLeaving(change.user()) -> {}
       case Amend join when join.intent().effect() instanceof Effect.In -> {
         joins.add(join);
         admitJoins();
@@ -146,7 +148,7 @@ final class Clerk implements Behavior<ClerkMessage> {
   }
 
   private void admitJoins() {
-    if (isAdmitting) {
+    if (isAdmitting || joins.firstUser().filter(office::isLeaving).isPresent()) {
       return;
     }
     isAdmitting = true;
@@ -179,7 +181,10 @@ final class Clerk implements Behavior<ClerkMessage> {
 
   /** Returns whether it has begun a pass. */
   private boolean expect(String user) {
-    if (!joins.isEmpty() || accounts.size() >= MOST_AHEAD || accounts.containsKey(user)) {
+    if (!joins.isEmpty()
+        || accounts.size() >= MOST_AHEAD
+        || accounts.containsKey(user)
+        || office.isLeaving(user)) {
       return false;
     }
     Account account = account(user);

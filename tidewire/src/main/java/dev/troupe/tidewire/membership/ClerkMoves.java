@@ -10,7 +10,9 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -20,7 +22,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Moves the clerks off a node that is much slower than others. A clerk serves users of all nodes,
  * and each change takes several rounds from where it runs. While its promises are slow, one record
- * is read both here and on another node, twice a second. Thread-safe.
+ * is read both here and on another node, twice a second.
+ *
+ * <p>A clerk that is leaving begins no change. The calls for those fail as it stops, and their
+ * senders ask its next run. Thread-safe.
  */
 final class ClerkMoves {
   private static final Factory<Boolean, HowLong> TIMER =
@@ -44,6 +49,9 @@ final class ClerkMoves {
   private final Node node;
   private final RecordStore<?> records;
   private final Function<String, Kept<?>> clerkOf;
+
+  /** The ids of the clerks whose moves have had no outcome yet. */
+  private final Set<String> leaving = ConcurrentHashMap.newKeySet();
 
   // Whoever has set this may use the others.
   private final AtomicBoolean isRacing = new AtomicBoolean();
@@ -71,6 +79,18 @@ final class ClerkMoves {
     return step;
   }
 
+  /** Whether the user's clerk is being moved away from here. */
+  boolean isLeaving(String user) {
+    return !leaving.isEmpty() && leaving.contains(clerkOf.apply(user).id());
+  }
+
+  private void move(Kept<?> clerk, String other) {
+    if (leaving.add(clerk.id())) {
+      LOG.info("Clerk {} moves to {}, since this node is slow", clerk.id(), other);
+      var _ = clerk.moveTo(other).whenComplete((_, _) -> leaving.remove(clerk.id()));
+    }
+  }
+
   /** No clerk is moved during a recovery, which makes all nodes slow in turn. */
   private CompletableFuture<?> race(String user) {
     List<Member> others = List.copyOf(node.cluster().reachable());
@@ -91,9 +111,7 @@ final class ClerkMoves {
             isLost -> {
               behind = Math.clamp(behind + (isLost ? 1 : -1), 0, BEHIND_BY);
               if (behind == BEHIND_BY) {
-                Kept<?> clerk = clerkOf.apply(user);
-                LOG.info("Clerk {} moves to {}, since this node is slow", clerk.id(), other);
-                var _ = clerk.moveTo(other);
+                move(clerkOf.apply(user), other);
               }
             });
   }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -118,6 +119,10 @@ final class JoinLine {
     }
     waiting.values().forEach(joins -> refuseLate(joins, now));
     waiting.values().removeIf(List::isEmpty);
+  }
+
+  Optional<String> firstUser() {
+    return waiting.isEmpty() ? Optional.empty() : Optional.of(waiting.firstEntry().getKey());
   }
 
   boolean isEmpty() {

@@ -258,6 +258,11 @@ public final class Memberships {
     }
 
     @Override
+    public boolean isLeaving(String user) {
+      return moves.isLeaving(user);
+    }
+
+    @Override
     public boolean reachesThreeDisks() {
       return 1 + node.cluster().reachable().size() >= Math.min(3, members());
     }

@@ -22,6 +22,11 @@ interface Office {
   /** Whether the record's shard has lost disks, and the {@link SpareReplay} is not done yet. */
   boolean awaitsSpares(String user);
 
+  /** Whether the user's clerk is being moved away from this node. */
+  default boolean isLeaving(String user) {
+    return false;
+  }
+
   /** Whether enough nodes are in reach for shared state to take a write. */
   boolean reachesThreeDisks();
 

@@ -10,6 +10,7 @@ import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.node.Node;
 import dev.troupe.node.fixture.InJvmCluster;
+import dev.troupe.process.Pid;
 import dev.troupe.tidewire.chat.Detour;
 import dev.troupe.tidewire.stays.Effect;
 import dev.troupe.tidewire.stays.Intent;
@@ -19,31 +20,33 @@ import dev.troupe.tidewire.stays.Version;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** W2060. Each round of a record takes the first of three nodes 400 ms longer. */
+/** W2060. Each round of a record takes the first of three nodes much longer. */
+@SuppressWarnings("NullAway.Init") // Each test starts its nodes.
 class ClerkMovesTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
-  private static final Executor LATE =
-      CompletableFuture.delayedExecutor(400, TimeUnit.MILLISECONDS);
+
+  /** No move gets as far as its last try. */
+  private static final KeepAliveOptions OPTIONS =
+      KeepAliveOptions.DEFAULT.withStopTimeout(Duration.ofMinutes(10));
 
   @AutoClose private final InJvmCluster nodes = new InJvmCluster();
+  private Node slow;
+  private Memberships memberships;
+  private Kept<?> clerk;
 
   @Test
   void aClerkLeavesANodeThatIsMuchSlowerThanOthers(@TempDir Path folder) {
-    nodes.init(folder, 3);
-    Class<?>[] messages = Memberships.MESSAGES.toArray(Class<?>[]::new);
-    nodes.startAll(node -> node.messages(messages)).awaitReady(PATIENCE);
-    Node slow = nodes.getFirst();
-    Memberships memberships = start(withSlowRecords(slow));
-    nodes.stream().skip(1).forEach(ClerkMovesTest::start);
-    Kept<?> clerk = memberships.clerkOf("ada");
-    assertThat(clerk.start(Placement.NEAR_CALLER).join().node()).isEqualTo(slow.id());
+    startWithTheClerkOnASlowNode(folder, 400);
     var joined = new ArrayList<String>();
 
     await()
@@ -61,16 +64,59 @@ class ClerkMovesTest {
     assertThat(memberships.read("ada").join().open()).containsOnlyKeys(joined);
   }
 
+  /** W2731. Some change of the clerk's users is always under way, for longer than a move's try. */
+  @Test
+  void soDoesOneThatAlwaysHasWorkAndEachChangeIsMadeByItsSecondTry(@TempDir Path folder) {
+    startWithTheClerkOnASlowNode(folder, 1200);
+    Iterator<String> users =
+        Stream.iterate(0, it -> it + 1)
+            .map(it -> "user " + it)
+            .filter(it -> memberships.clerkOf(it).id().equals(clerk.id()))
+            .iterator();
+    var join = new Intent(new Effect.In("hall", Stay.LONG_AGO), Version.NONE, false);
+    var verdicts = new ArrayList<CompletableFuture<Verdict>>();
+    var hasMoved = new AtomicBoolean();
+    Pid<?> first = clerk.reach().join();
+
+    await()
+        .pollInterval(Duration.ofMillis(100))
+        .atMost(PATIENCE)
+        .until(
+            () -> {
+              String user = users.next();
+              verdicts.add(
+                  memberships
+                      .change(user, join, PATIENCE)
+                      .exceptionallyCompose(_ -> memberships.change(user, join, PATIENCE)));
+              var _ =
+                  clerk.reach().thenAccept(it -> hasMoved.compareAndSet(false, !it.equals(first)));
+              return hasMoved.get();
+            });
+
+    assertThat(verdicts).allMatch(it -> it.join() instanceof Verdict.Done);
+  }
+
+  private void startWithTheClerkOnASlowNode(Path folder, int millisARound) {
+    nodes.init(folder, 3);
+    Class<?>[] messages = Memberships.MESSAGES.toArray(Class<?>[]::new);
+    nodes.startAll(node -> node.messages(messages)).awaitReady(PATIENCE);
+    slow = nodes.getFirst();
+    memberships = start(withSlowRecords(slow, millisARound));
+    nodes.stream().skip(1).forEach(ClerkMovesTest::start);
+    clerk = memberships.clerkOf("ada");
+    assertThat(clerk.start(Placement.NEAR_CALLER).join().node()).isEqualTo(slow.id());
+  }
+
   private static Memberships start(Node node) {
-    var memberships =
-        new Memberships(node, KeepAliveOptions.DEFAULT, _ -> false, () -> completedFuture(null));
+    var memberships = new Memberships(node, OPTIONS, _ -> false, () -> completedFuture(null));
     memberships.start();
     return memberships;
   }
 
-  private static Node withSlowRecords(Node node) {
+  private static Node withSlowRecords(Node node, int millis) {
+    Executor later = CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS);
     Detour.Change late =
-        round -> ((CompletableFuture<?>) round.call()).thenApplyAsync(it -> it, LATE);
+        round -> ((CompletableFuture<?>) round.call()).thenApplyAsync(it -> it, later);
     return Detour.of(
         Node.class,
         node,
