@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param backoff how long a failed process stays down
  * @param idleTimeout stop one that has handled nothing for this long, or up to half as long again;
  *     null for never
- * @param rebalance hand a share to each node that joins the cluster or restarts
+ * @param rebalance hand a share to each node that joins the cluster, restarts or is well again
  * @param owner is told of each {@link Escalation} on this node; null to only log them
  * @param mailbox null for the node's default
  * @param stopTimeout how long the work of one that is moved or stopped may go without shrinking.

@@ -126,6 +126,11 @@ final class NodeDeparture implements Health.Rest {
   }
 
   @Override
+  public void setHasRoom(boolean hasRoom) {
+    names.holdYielding(hasRoom);
+  }
+
+  @Override
   public CompletableFuture<?> end() {
     return CompletableFuture.runAsync(
         () -> {

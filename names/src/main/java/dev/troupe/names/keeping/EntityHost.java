@@ -119,10 +119,15 @@ public final class EntityHost {
     rebalancer.drain(then);
   }
 
-  /** The same, but slowly and with nobody waiting for its end. */
+  /** The same for a lack of cores: see {@link Yield}. Nobody waits for its end. */
   public void beginYielding() {
     stopHosting();
     rebalancer.beginYielding();
+  }
+
+  /** While a yield is held, no further process leaves. */
+  public void holdYielding(boolean isHeld) {
+    rebalancer.holdYielding(isHeld);
   }
 
   /** Until the drains are taken back, they do not wait for one move to begin the next. */
@@ -226,7 +231,15 @@ public final class EntityHost {
           asker.reply(new NamesAnswer.Listed(ledgerClient.owed.list(shard, after)));
       case NamesQuestion.WhichEnded(var starts) ->
           asker.reply(new NamesAnswer.Listed(ledgerClient.owed.among(starts)));
-      case NamesQuestion.Offer offer -> hostSelector.onOffer(asker.node(), offer);
+      case NamesQuestion.Offer offer -> onOffer(asker.node(), offer);
+    }
+  }
+
+  private void onOffer(NodeId peer, NamesQuestion.Offer offer) {
+    boolean hadWithdrawn = hostSelector.hasWithdrawn(peer);
+    hostSelector.onOffer(peer, offer);
+    if (hadWithdrawn && !hostSelector.hasWithdrawn(peer)) {
+      rebalancer.onHostingAgain(peer);
     }
   }
 

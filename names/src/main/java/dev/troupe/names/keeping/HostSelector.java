@@ -53,6 +53,9 @@ final class HostSelector {
   /** The nodes that have made an offer on their present streams. */
   private final Set<NodeId> heard = new HashSet<>();
 
+  /** Those of them that have offered kinds, and now offer none. */
+  private final Set<NodeId> withdrawn = new HashSet<>();
+
   HostSelector(NamesRpc rpc, LockHolder holder) {
     this.rpc = rpc;
     this.holder = holder;
@@ -63,7 +66,14 @@ final class HostSelector {
   void onOffer(NodeId node, Offer offer) {
     heard.add(node);
     absences.remove(node.name());
-    byKind.values().forEach(stalls -> stalls.removeIf(stall -> stall.node.equals(node)));
+    for (List<Stall> stalls : byKind.values()) {
+      if (stalls.removeIf(stall -> stall.node.equals(node))) {
+        withdrawn.add(node);
+      }
+    }
+    if (!offer.kinds().isEmpty()) {
+      withdrawn.remove(node);
+    }
     for (Load load : offer.kinds()) {
       var stall = new Stall(node, offer.canClaim(), load.count());
       stall.open = isOpen(stall);
@@ -87,6 +97,12 @@ final class HostSelector {
       absences.put(node.name(), new Absence(kinds, rpc.now() + TO_COME_BACK));
     }
     heard.remove(node);
+    withdrawn.remove(node);
+  }
+
+  /** Whether it has stopped hosting, as for a drain or a yield. */
+  boolean hasWithdrawn(NodeId node) {
+    return withdrawn.contains(node);
   }
 
   void tick() {

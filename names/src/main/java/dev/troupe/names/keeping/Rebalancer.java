@@ -1,5 +1,6 @@
 package dev.troupe.names.keeping;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
@@ -23,8 +24,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands kept processes to other nodes, a few at a time: all in a drain, a share after a join or a
- * restart.
+ * Hands kept processes to other nodes, a few at a time: all in a drain, the busy ones in a {@link
+ * Yield}, and a share to a node that has joined, has restarted or hosts again.
  *
  * <p>A drain stops processes no faster than their next owners start them, since what waits for a
  * process that runs nowhere expires in the end. See {@link DrainWindow}.
@@ -33,15 +34,6 @@ import org.jspecify.annotations.Nullable;
  * next owner gets the processes running, and not at all while the cluster recovers from a loss.
  */
 final class Rebalancer {
-  /**
-   * A move costs as much as ten messages, which a node without cores cannot spare. So it yields its
-   * processes over so long a time, and is usually well long before the quiet ones have their turn.
-   */
-  private static final long TO_YIELD = Duration.ofSeconds(150).toNanos();
-
-  /** But a few are not held back for longer than this each. */
-  private static final long SLOWEST_YIELDING = Duration.ofMillis(10).toNanos();
-
   private static final int MOVES_AT_ONCE = 256;
 
   /** The same in a hurry, and how many may then be on their way. */
@@ -53,8 +45,15 @@ final class Rebalancer {
   private static final int ARRIVING_AT_ONCE = 128;
 
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(40);
+
+  /** A node without cores cannot spare several looks for each move. */
+  private static final Duration BETWEEN_LOOKS_IN_A_YIELD = Duration.ofMillis(160);
+
   private static final long TO_ARRIVE = Duration.ofSeconds(5).toNanos();
   private static final long AFTER_A_LOSS = Duration.ofSeconds(15).toNanos();
+
+  /** A node that has had to give its processes up may soon have to again. */
+  private static final long BEFORE_GIVING_BACK = Duration.ofSeconds(60).toNanos();
 
   /** Moves can be called off, and a new node so slow that some of its share starts elsewhere. */
   private static final int ROUNDS_PER_SHARE = 8;
@@ -123,11 +122,10 @@ final class Rebalancer {
   private boolean stepDue;
   private boolean isHurried;
 
-  /** Whether a yield is all that it drains for. */
-  private boolean isYielding;
+  private @Nullable Yield yielding;
 
-  private long betweenYields;
-  private long nextYieldAt;
+  /** Whether the node has enough cores for what it has left. */
+  private boolean isYieldHeld;
 
   Rebalancer(EntityHost entityHost) {
     this.entityHost = entityHost;
@@ -135,15 +133,18 @@ final class Rebalancer {
 
   void drain(Consumer<Optional<String>> then) {
     awaitingDrain.add(then);
-    isYielding = false;
     planned.removeIf(move -> move.nextOwner() != null);
   }
 
-  /** A slow drain. */
+  /** A drain goes first, if there is one. */
   void beginYielding() {
-    boolean isDraining = !awaitingDrain.isEmpty();
-    drain(_ -> {});
-    isYielding = !isDraining;
+    yielding = new Yield(() -> activationsOf(hostedKinds()), entityHost.rpc.now());
+    isYieldHeld = false;
+    planned.removeIf(move -> move.nextOwner() != null);
+  }
+
+  void holdYielding(boolean isHeld) {
+    isYieldHeld = isHeld;
   }
 
   void hurryDrain() {
@@ -153,7 +154,7 @@ final class Rebalancer {
   /** Those that are on their way still go. */
   void callOffDrain() {
     isHurried = false;
-    isYielding = false;
+    yielding = null;
     awaitingDrain.clear();
     planned.removeIf(move -> move.nextOwner() == null);
   }
@@ -175,19 +176,35 @@ final class Rebalancer {
     for (Member each : view.members().values()) {
       NodeId member = each.id();
       for (EntityKind kind : entityHost.kinds()) {
-        if (!members.contains(member) && kind.options.rebalance() && kind.running() > 0) {
-          owed.add(new Share(member, kind, kind.running() / runningAnywhere(kind), restUntil));
+        if (!members.contains(member)) {
+          owe(member, kind, restUntil);
         }
       }
     }
     members = next;
   }
 
+  /** That node had yielded, rested or drained. */
+  void onHostingAgain(NodeId member) {
+    owed.removeIf(share -> share.member().equals(member));
+    long due = Math.max(restUntil, entityHost.rpc.now() + BEFORE_GIVING_BACK);
+    entityHost.kinds().forEach(kind -> owe(member, kind, due));
+  }
+
+  private void owe(NodeId member, EntityKind kind, long due) {
+    if (kind.options.rebalance() && kind.running() > 0) {
+      owed.add(new Share(member, kind, kind.running() / runningAnywhere(kind), due));
+    }
+  }
+
   void tick() {
+    if (yielding != null) {
+      yielding.tick(entityHost.rpc.now());
+    }
     if (planned.isEmpty() && moving == 0 && arriving == 0) {
       if (!awaitingDrain.isEmpty()) {
         planDrain();
-      } else {
+      } else if (yielding == null) {
         owed.stream().filter(this::isReady).findFirst().ifPresent(this::planShare);
       }
     } else {
@@ -241,17 +258,14 @@ final class Rebalancer {
    * only out of touch waits for them, and if they stay away, the drain says so.
    */
   private void planDrain() {
-    List<EntityKind> hosted = kindsThatAre(entityHost.hostSelector::isHosted);
+    List<EntityKind> hosted = hostedKinds();
     List<EntityKind> offered = kindsThatAre(entityHost.hostSelector::isOffered);
     if (!hosted.isEmpty()) {
-      entityHost
-          .activations()
-          .filter(activation -> hosted.contains(activation.kind))
+      activationsOf(hosted)
           .collect(groupingBy(Rebalancer::quietness, TreeMap::new, toList()))
           .values()
           .forEach(alike -> alike.forEach(activation -> planned.add(new Move(activation, null))));
       window = new DrainWindow(planned.size(), entityHost.rpc.now());
-      betweenYields = Math.min(SLOWEST_YIELDING, TO_YIELD / (1 + planned.size()));
     }
     if (entityHost.activations().noneMatch(activation -> offered.contains(activation.kind))
         && !entityHost.successions.isHandingOver()
@@ -264,8 +278,15 @@ final class Rebalancer {
 
   /** A few processes have most of the work, so a node that cannot keep up sheds those first. */
   private static int quietness(Activation activation) {
-    EntityProcess worker = activation.worker();
-    return Integer.numberOfLeadingZeros(worker == null ? 0 : worker.handled());
+    return Integer.numberOfLeadingZeros(activation.handled());
+  }
+
+  private List<EntityKind> hostedKinds() {
+    return kindsThatAre(entityHost.hostSelector::isHosted);
+  }
+
+  private Stream<Activation> activationsOf(List<EntityKind> kinds) {
+    return entityHost.activations().filter(activation -> kinds.contains(activation.kind));
   }
 
   private Optional<String> whyAnyIsStranded() {
@@ -286,48 +307,48 @@ final class Rebalancer {
 
   private void step() {
     stepDue = false;
-    while (!planned.isEmpty() && moving < mostAtOnce(planned.element()) && takesATurn()) {
-      Move move = planned.remove();
-      Activation activation = move.activation();
-      if (!activation.mayMove()) {
-        continue;
-      }
-      NodeId nextOwner =
-          move.nextOwner() != null
-              ? move.nextOwner()
-              : entityHost.hostSelector.byLoad(activation.name());
-      if (nextOwner != null && entityHost.hostSelector.hosts(nextOwner, activation.kind.name)) {
-        var slot = new Slot();
-        if (move.nextOwner() != null && activation.isRunning()) {
-          activation.moveIfAble(
-              nextOwner,
-              slot::free,
-              _ -> escort(activation, nextOwner, entityHost.rpc.now() + TO_ARRIVE, slot::free));
-        } else {
-          activation.moveTo(nextOwner, slot::free, _ -> onLeft(activation, nextOwner, slot));
-        }
-      }
+    while (!planned.isEmpty() && moving < mostAtOnce(planned.element())) {
+      begin(planned.remove());
+    }
+    while (isYielding()
+        && requireNonNull(yielding).next(entityHost.rpc.now(), moving + arriving)
+            instanceof Activation next) {
+      begin(new Move(next, null));
     }
   }
 
-  /** Turns that it has missed are made up for only briefly. */
-  private boolean takesATurn() {
-    long now = entityHost.rpc.now();
-    if (isYielding && nextYieldAt > now) {
-      return false;
+  private boolean isYielding() {
+    return yielding != null && !isYieldHeld && awaitingDrain.isEmpty();
+  }
+
+  private void begin(Move move) {
+    Activation activation = move.activation();
+    if (!activation.mayMove()) {
+      return;
     }
-    nextYieldAt =
-        Math.max(nextYieldAt, now - MOVES_AT_ONCE * betweenYields)
-            + (isYielding ? betweenYields : 0);
-    return true;
+    NodeId nextOwner =
+        move.nextOwner() != null
+            ? move.nextOwner()
+            : entityHost.hostSelector.byLoad(activation.name());
+    if (nextOwner == null || !entityHost.hostSelector.hosts(nextOwner, activation.kind.name)) {
+      return;
+    }
+    var slot = new Slot();
+    if (move.nextOwner() != null && activation.isRunning()) {
+      activation.moveIfAble(
+          nextOwner,
+          slot::free,
+          _ -> escort(activation, nextOwner, entityHost.rpc.now() + TO_ARRIVE, slot::free));
+    } else if (isYielding() && activation.isRunning()) { // No lack is worth cutting work off.
+      activation.moveIfAble(nextOwner, slot::free, _ -> onLeft(activation, nextOwner, slot));
+    } else {
+      activation.moveTo(nextOwner, slot::free, _ -> onLeft(activation, nextOwner, slot));
+    }
   }
 
   private int mostAtOnce(Move move) {
     if (move.nextOwner() != null) {
       return Math.max(1, ARRIVING_AT_ONCE / members.size());
-    }
-    if (isYielding) { // It has no schedule, so it slows down as the node or its peers fall behind.
-      return DrainWindow.NARROWEST - arriving;
     }
     return isHurried
         ? Math.min(HURRIED_MOVES_AT_ONCE, HURRIED_WINDOW - arriving)
@@ -373,7 +394,8 @@ final class Rebalancer {
           }
         };
     entityHost.rpc.after(
-        BETWEEN_LOOKS, () -> entityHost.directory.lookUp(activation.name(), false, onLookupResult));
+        isYielding() ? BETWEEN_LOOKS_IN_A_YIELD : BETWEEN_LOOKS,
+        () -> entityHost.directory.lookUp(activation.name(), false, onLookupResult));
   }
 
   /**

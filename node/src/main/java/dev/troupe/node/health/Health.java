@@ -28,10 +28,10 @@ import org.jspecify.annotations.Nullable;
  * place for every 20 members. So one node rests at a time, or fewer than a tenth of a large
  * cluster. Places are not stored, so restarts can let more rest for a lease.
  *
- * <p>A node that lacks cores only <i>yields</i>: it hands over its kept processes, so that no other
- * node's requests wait for it, and keeps its clients. That has places of its own, one for every 6
- * members. If it stalls all the same, it rests in that place, once most nodes have room for its
- * clients.
+ * <p>A node that lacks cores only <i>yields</i>: it hands over kept processes until it has room,
+ * and hosts no more until the cores have returned. It keeps its clients. That has places of its
+ * own, one for every 6 members. If it stalls all the same, it rests in that place, once most nodes
+ * have room for its clients.
  *
  * <p>No node gives a place for what ails it too. Then the cause is shared, and moves would not
  * help.
@@ -48,6 +48,9 @@ public final class Health implements Protocol<HealthMessage> {
      * come before the {@link #end}.
      */
     CompletableFuture<?> begin(Ailment ailment);
+
+    /** While it yields: whether it has room for the kept processes that are left. */
+    default void setHasRoom(boolean hasRoom) {}
 
     /** Takes work again. */
     CompletableFuture<?> end();
@@ -85,6 +88,13 @@ public final class Health implements Protocol<HealthMessage> {
   private CompletableFuture<?> change = CompletableFuture.completedFuture(true);
   private volatile @Nullable Ailment ailment;
   private volatile boolean isResting;
+
+  /** Nodes that share their cores are all squeezed, and that alone is no sickness. */
+  private volatile boolean isOnlySqueezed;
+
+  private volatile boolean lacksCores;
+  private double useBeforeYielding;
+  private long lackedCoresAt;
   private long sickAt;
   private long withdrewAt;
   private long asksFrom;
@@ -104,12 +114,17 @@ public final class Health implements Protocol<HealthMessage> {
 
   /** What this node has, or rests from. Thread-safe. */
   public @Nullable Ailment ailment() {
-    return ailment;
+    return isOnlySqueezed && !isResting ? null : ailment;
   }
 
   /** Those of the last second. A cluster of fewer than three does not measure them. Thread-safe. */
   public Examination.Cores cores() {
-    return symptoms.cores();
+    return symptoms.ofCores.cores();
+  }
+
+  /** Whether its work has lately waited for cores that others have. Thread-safe. */
+  public boolean lacksCores() {
+    return lacksCores;
   }
 
   /** False while it only yields. Thread-safe. */
@@ -206,7 +221,7 @@ public final class Health implements Protocol<HealthMessage> {
   private void askIfSick(Member member) {
     long now = host.nanoTime();
     if (ailment instanceof Ailment own && mayRest && rest.canBeSpared() && now - asksFrom >= 0) {
-      long delay = isOfCores(own) ? symptoms.recentWaitNanos() : symptoms.syncNanos();
+      long delay = isOfCores(own) ? symptoms.ofCores.recentWaitNanos() : symptoms.syncNanos();
       host.send(member.id(), Lane.URGENT, new Request(own, delay, now));
     }
   }
@@ -218,6 +233,11 @@ public final class Health implements Protocol<HealthMessage> {
         examination.poorLinks().thenAcceptAsync(it -> it.forEach(this::complain), host::execute);
     // Who rests from worse has no kept processes, and who yields must first end that.
     boolean isOfOtherPlaces = found != null && ailment != null && !sharePlaces(found, ailment);
+    lacksCores = found == Ailment.CORES;
+    isOnlySqueezed = lacksCores && !symptoms.ofCores.isStarved();
+    if (isYielding()) {
+      lookAtYield(now);
+    }
     if (found != null && !isOfOtherPlaces) {
       sickAt = now;
       ailment = ailment == Ailment.STALLS && isResting ? ailment : found;
@@ -225,7 +245,7 @@ public final class Health implements Protocol<HealthMessage> {
     if (isResting
         && ailment == Ailment.CORES
         && change.isDone()
-        && symptoms.isStalled()
+        && symptoms.ofCores.isStalled()
         && haveMostRoom()) {
       ailment = Ailment.STALLS;
       change = rest.begin(Ailment.STALLS);
@@ -239,6 +259,16 @@ public final class Health implements Protocol<HealthMessage> {
     if (ailment != null && (found == null || isOfOtherPlaces) && !isResting) {
       ailment = null;
       withdraw();
+    }
+  }
+
+  /** A node that is well only because its work has gone would fall ill as that came back. */
+  private void lookAtYield(long now) {
+    lackedCoresAt = lacksCores ? now : lackedCoresAt;
+    rest.setHasRoom(symptoms.ofCores.keepsUp());
+    if (symptoms.ofCores.wouldBeSqueezedBy(useBeforeYielding)
+        && now - lackedCoresAt < LONGEST_RECOVERY) {
+      sickAt = now;
     }
   }
 
@@ -272,13 +302,15 @@ public final class Health implements Protocol<HealthMessage> {
       }
     }
     places.put(patient, new Place(request.ailment(), host.nanoTime() + LEASE));
-    host.send(patient, Lane.URGENT, new Grant(request.sentAt(), symptoms.isFull()));
+    host.send(patient, Lane.URGENT, new Grant(request.sentAt(), symptoms.ofCores.isFull()));
   }
 
   private boolean hasToo(Request request) {
     return switch (request.ailment()) {
       case DISK -> SLOWER * symptoms.recentSyncNanos() > request.delayNanos();
-      case CORES, STALLS -> SLOWER * symptoms.recentWaitNanos() > request.delayNanos();
+      case CORES, STALLS ->
+          SLOWER * symptoms.ofCores.recentWaitNanos() > request.delayNanos()
+              || (request.delayNanos() < CoreSymptoms.BEHIND && symptoms.ofCores.isSqueezed());
       case LINK -> symptoms.mayHaveBadLink(members.keySet());
     };
   }
@@ -291,6 +323,8 @@ public final class Health implements Protocol<HealthMessage> {
         && symptoms.isAcute(own)) {
       boolean isRelapse = recovery > 0 && host.nanoTime() - returnedAt < LONGEST_RECOVERY;
       recovery = isRelapse ? Math.min(2 * recovery, LONGEST_RECOVERY) : TO_RECOVER;
+      useBeforeYielding = symptoms.ofCores.recentUse();
+      lackedCoresAt = host.nanoTime();
       isResting = true;
       change = rest.begin(own);
     }

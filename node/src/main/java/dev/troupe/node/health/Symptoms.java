@@ -28,30 +28,7 @@ final class Symptoms {
   private static final int LAST_LOOKS = (1 << 8) - 1;
   private static final int LAST_TWO = 0b11;
 
-  /** Admission keeps the queues of a node that is short of cores at about this. */
-  private static final long BEHIND = Duration.ofMillis(50).toNanos();
-
-  /** A node that is behind and uses more of its cores is overloaded, and any other would be too. */
-  private static final double STARVED_BELOW = 0.6;
-
-  /** One that is catching up may be behind with idle cores, unless its host takes so much. */
-  private static final double DENIED_FROM = 0.2;
-
-  /** A node that uses more of its cores has no room for a crowd of clients. */
-  private static final double FULL_ABOVE = 0.85;
-
-  /**
-   * Of the last 16 looks. A collection, a recovery or a busy moment of the host lasts for fewer.
-   */
-  private static final int STARVED_LOOKS = 10;
-
-  private static final int LAST_LOOKS_AT_CORES = (1 << 16) - 1;
-
-  /** A post passes several such queues, and so cannot be answered in time. */
-  private static final long STALLED = Duration.ofMillis(600).toNanos();
-
-  /** Of the last 16 looks. */
-  private static final int STALLED_LOOKS = 12;
+  final CoreSymptoms ofCores = new CoreSymptoms();
 
   private final Host<?> host;
   private final Examination examination;
@@ -59,17 +36,12 @@ final class Symptoms {
   /** For each peer, a bit for each look. The newest is the lowest. */
   private final Map<String, Integer> poorLooks = new HashMap<>();
 
-  private volatile Examination.Cores cores = new Examination.Cores(0, 0);
   private long lookedAt;
   private boolean isSyncing;
   private long syncBegan;
   private long lastSync;
   private long recentSync;
   private int slowLooks;
-  private int starvedLooks;
-  private int stalledLooks;
-  private long recentWait;
-  private double recentUse;
 
   Symptoms(Host<?> host, Examination examination) {
     this.host = host;
@@ -91,44 +63,10 @@ final class Symptoms {
       syncBegan = now;
       var _ = examination.timeSync().thenAcceptAsync(this::onSynced, host::execute);
     }
-    lookAtCores();
+    ofCores.look(
+        examination.queueWait().toNanos(), examination.cores(), examination.isCatchingUp());
     poorLooks.replaceAll((_, looks) -> looks << 1 & LAST_LOOKS);
     poorLooks.values().removeIf(looks -> looks == 0);
-  }
-
-  private void lookAtCores() {
-    long wait = examination.queueWait().toNanos();
-    recentWait += (wait - recentWait) / 4;
-    cores = examination.cores();
-    recentUse += (cores.used() + cores.denied() - recentUse) / 4;
-    boolean isStarved =
-        cores.used() < STARVED_BELOW
-            && wait >= BEHIND
-            && (cores.denied() >= DENIED_FROM || !examination.isCatchingUp());
-    starvedLooks = (starvedLooks << 1 | (isStarved ? 1 : 0)) & LAST_LOOKS_AT_CORES;
-    stalledLooks =
-        starvedLooks == 0 ? 0 : stalledLooks << 1 | (isStarved && wait >= STALLED ? 1 : 0);
-  }
-
-  /** Between the last two looks. Thread-safe. */
-  Examination.Cores cores() {
-    return cores;
-  }
-
-  /** Whether it has long been too far behind to serve its clients, and still is. */
-  boolean isStalled() {
-    return Integer.bitCount(stalledLooks & LAST_LOOKS_AT_CORES) >= STALLED_LOOKS
-        && isAcute(Ailment.STALLS);
-  }
-
-  /** Whether it has lately been behind, or has had hardly an idle core. */
-  boolean isFull() {
-    return recentWait >= BEHIND || recentUse > FULL_ABOVE;
-  }
-
-  /** The mean of the last few looks. */
-  long recentWaitNanos() {
-    return recentWait;
   }
 
   /**
@@ -140,8 +78,7 @@ final class Symptoms {
       case LINK ->
           2 * poorLooks.values().stream().filter(it -> (it & LAST_TWO) != 0).count()
               > poorLooks.size();
-      case CORES -> (starvedLooks & LAST_TWO) != 0;
-      case STALLS -> (stalledLooks & LAST_TWO) != 0;
+      case CORES, STALLS -> ofCores.isAcute();
       case DISK -> slowLooks > 0;
     };
   }
@@ -168,7 +105,7 @@ final class Symptoms {
     if (slowLooks == SLOW_LOOKS) {
       return Ailment.DISK;
     }
-    return Integer.bitCount(starvedLooks) >= STARVED_LOOKS ? Ailment.CORES : null;
+    return ofCores.lacksCores() ? Ailment.CORES : null;
   }
 
   /** Of several nodes that fall ill together, some are a look or two behind the first. */

@@ -42,6 +42,7 @@ class HealthTest implements Scenario {
     boolean isCatchingUp;
     boolean isOnlyHost;
     boolean rests;
+    boolean hasRoom;
     int timesRested;
 
     Patient(SimulatedNode node) {
@@ -94,6 +95,18 @@ class HealthTest implements Scenario {
     public CompletableFuture<?> end() {
       assertThat(rests).isTrue();
       return CompletableFuture.completedFuture(rests = false);
+    }
+
+    @Override
+    public void setHasRoom(boolean hasIt) {
+      hasRoom = hasIt;
+    }
+
+    /** Half of its cores are taken, and it needs most of the rest. */
+    void squeeze(Duration waits) {
+      stolen = 0.5;
+      used = 0.4;
+      wait = waits;
     }
 
     void losePacketsToAll() {
@@ -171,6 +184,40 @@ class HealthTest implements Scenario {
 
     starved.wait = QUICK;
     cluster.runUntil(ofSeconds(30), () -> !starved.rests && starved.health.ailment() == null);
+  }
+
+  /** R2730. */
+  @Test
+  void oneWhoseCoresAreTakenYieldsBeforeItIsFarBehindAndOnlyWhatItMust() {
+    Patient squeezed = start(1, 5);
+    squeezed.squeeze(ofMillis(20));
+    cluster.runUntil(ofSeconds(6), squeezed.health::isYielding);
+    cluster.runFor(ofSeconds(10));
+    assertThat(squeezed.hasRoom).isFalse();
+    assertThat(squeezed.health.lacksCores()).isTrue();
+
+    squeezed.used = 0.2;
+    squeezed.wait = QUICK;
+    cluster.runUntil(ofSeconds(6), () -> squeezed.hasRoom);
+    cluster.runFor(ofMinutes(5));
+    assertThat(squeezed.timesRested).as("its work would not fit again").isOne();
+    assertThat(squeezed.health.isYielding()).isTrue();
+
+    squeezed.stolen = 0;
+    cluster.runUntil(ofSeconds(30), () -> !squeezed.rests && squeezed.health.ailment() == null);
+  }
+
+  @Test
+  void nodesThatShareTheirCoresNeitherYieldNorCountAsSickForThat() {
+    mostResting = 0;
+    Patient slowest = start(1, 5);
+    patients.forEach(it -> it.squeeze(QUICK));
+    slowest.wait = ofMillis(40);
+
+    for (int second = 0; second < 60; second++) {
+      cluster.runFor(ofSeconds(1));
+      assertThat(slowest.health.ailment()).isNull();
+    }
   }
 
   @Test

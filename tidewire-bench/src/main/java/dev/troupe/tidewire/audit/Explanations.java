@@ -22,6 +22,9 @@ import java.util.stream.IntStream;
  * Decides whether an event or overload explains a signal. Times are seconds, as in the workload.
  */
 public final class Explanations {
+  /** Seconds from a node's yield until it gets a share of all rooms back, at the soonest. */
+  private static final double BEFORE_ROOMS_RETURN = 80;
+
   /** A pause or a cut of up to this length must pass without any signal. */
   private static final double HARMLESS_STALL = 1.5;
 
@@ -314,10 +317,11 @@ public final class Explanations {
             || faulty.contains(seat.node())
             || faulty.contains(world.home(entry.room()))
             || faulty.contains(world.home(entry.user()))
-            || hasYielded(world.home(entry.room()), time));
+            || hasYielded(world.home(entry.room()), time)
+            || faulty.stream().anyMatch(node -> hasYielded(node, time - BEFORE_ROOMS_RETURN)));
   }
 
-  /** Its rooms may then be on any node, also on a faulty one. */
+  /** Its rooms may then be on any node, also on a faulty one. Later it may get those of any. */
   private boolean hasYielded(int node, double time) {
     return circumstances.yieldedAt().getOrDefault(node, Double.MAX_VALUE) <= time + skew;
   }

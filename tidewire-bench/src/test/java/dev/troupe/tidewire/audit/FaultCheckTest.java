@@ -104,7 +104,15 @@ class FaultCheckTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 5, 13, true", "1, 5, 13, false", "0, 14, 13, false", "0, 5, 8, false"})
+  @CsvSource({
+    "0, 5, 13, true",
+    "1, 5, 13, false",
+    "0, 14, 13, false",
+    "0, 5, 8, false",
+    "2, -70, 13, true",
+    "2, -60, 13, false",
+    "1, -70, 13, false"
+  })
   void aRoomThatItsNodeHasYieldedMayBeOnTheFaultyOne(
       int node, double yieldedAt, double signalled, boolean isExplained) throws IOException {
     Story story = served("{'at_s': 10, 'kind': 'pause', 'nodes': [2], 'for_s': 9}");
