@@ -6,6 +6,8 @@
 
 **Cause.** `UnknownParts` refuses a value that has no certain place for each unknown field, although a removed key leaves no doubt.
 
-**Why it is open.** No fix has been tried. One is to let a map's entry take its unknown fields with it.
+**Fix.** An entry whose key has gone from its map takes its unknown fields with it (`RemovedEntries`). To drop them at every missing key would lose them in silence when old code moves a value to another key or field. So the write is still refused if, the removals aside, the new value has more records of that type than the stored one, or one more that equals the removed one.
 
-**Test.** `OpenBugsTest#oldCodeCanRemoveAnEntryThatNewCodeHasStored` is marked. It runs the case `open/rollback-blocks-removal` on real nodes.
+**Test.** `RemovedEntriesTest`, and the case `versions/rollback-blocks-removal`.
+
+**Cost.** Old code that removes one such entry and adds another must save twice. An element of a list or set has no key, so its removal cannot be told from its change, and is refused as before.

@@ -782,7 +782,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [W2461](W2461-a-signals-check-blocks-its-session.md). A user who types gets no posts, if `mayPost` blocks
 - [T2462](T2462-an-erased-post-is-replayed.md). An erased post is replayed to a client that connects after the erasure
 - [W2463](W2463-a-join-is-done-during-a-lapse.md). A join is `done` during a lapse, although its room is not live
-- [W2490](W2490-a-removed-users-post-appears.md). A removed user's post appears after the removal's answer (*open*)
+- [W2490](W2490-a-removed-users-post-appears.md). A removed user's post appears after the removal's answer
 - [W2491](W2491-an-erased-user-keeps-what-was-on-its-way.md). An erased user keeps what was on its way
 - [W2492](W2492-rejoining-members-keep-an-erasure-open.md). Members who join again keep a room's erasure open
 - [W2493](W2493-a-late-step-closes-new-connections.md). A late step of an erasure closes the user's new connections
@@ -835,16 +835,16 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2586](D2586-recover-moved-comes-too-late.md). `recover --moved` has no effect if most voters stay on their machines (*open*)
 - [D2587](D2587-the-initial-value-erases-newer-fields.md). Committing a record's initial value erases a newer version's fields
 - [R2588](R2588-offers-overflow-a-tiny-mailbox.md). Concurrent offers overflow a very small mailbox (*open*)
-- [C2590](C2590-old-code-cannot-remove-a-newer-entry.md). After a rollback, an entry with a newer field cannot be removed (*open*)
-- [W2591](W2591-the-demo-shows-a-quiet-room-as-lost.md). The demo shows a quiet room as lost (*open*)
+- [C2590](C2590-old-code-cannot-remove-a-newer-entry.md). After a rollback, an entry with a newer field cannot be removed
+- [W2591](W2591-the-demo-shows-a-quiet-room-as-lost.md). The demo shows a quiet room as lost
 - [W2592](W2592-a-late-archive-misses-kept-posts.md). An archive that is added after push misses the kept posts (*open*)
-- [W2593](W2593-a-retried-edit-is-checked-again.md). A retried edit is checked again, and can be refused although it stands (*open*)
+- [W2593](W2593-a-retried-edit-is-checked-again.md). A retried edit is checked again, and can be refused although it stands
 - [T2597](T2597-one-room-takes-all-keys.md). One room's keys stop the other rooms of its node (*open*)
 - [W2760](W2760-a-notice-of-a-mark-is-lost-with-its-node.md). A notice of a read mark is lost with its node
 - [W2598](W2598-presence-is-late-in-a-crowd.md). Presence is late in a crowd
 - [L2600](L2600-a-node-stays-behind-after-a-surge.md). A node never catches up after a surge (*open*)
 - [N2601](N2601-sends-by-name-are-lost-as-a-node-closes.md). Sends by name are lost as their node closes
-- [W2604](W2604-a-slow-check-stalls-a-moving-room.md). One author's slow check stalls a room while it moves (*open*)
+- [W2604](W2604-a-slow-check-stalls-a-moving-room.md). One author's slow check stalls a room while it moves
 - [T2605](T2605-a-hanging-export-holds-up-its-node.md). An export that hangs holds up all topics of its node (*open*)
 - [D2607](D2607-a-pod-stays-pending-while-a-zone-is-down.md). A pod stays `Pending` while a zone is down (*open*)
 - [L2608](L2608-runs-that-were-never-traced.md). Runs that failed and were never traced (*open*)

@@ -8,6 +8,8 @@
 
 **Test.** `OnItsWayTest`, `LateStandingTest`, and `verify/cases/run . storms/on-its-way`.
 
-**Cost.** A post has about 25 bytes more between nodes, and its session and its room read the clock. A post that is late, slowly checked or the first to wake its room costs a read of one record. A removal takes one more round trip. If the room does not answer, it waits 1.5 s more when the room is out of reach, and 6.5 s at most when it is only slow.
+**Second fix.** A room that gave no head within a second, while any node had lately fallen silent, counted as out of reach, and the removal waited only 1.5 s for it. But it might be slow, or out of this node's reach alone, and still be writing a post that it had let in. That shortcut is deleted. The test is `OnItsWayTest#aRemovalWaitsOutACommitOfARoomThatSeemsToBeAway`.
 
-**What remains.** A room that is out of reach may have given a post its place before the removal, and its next owner may find it on the disks. That post comes before all that follow the answer. A room also counts as out of reach if it is slow for a second while any node has lately fallen silent. A post that is in a stalled link through a leave, a removal and a new join still appears. A signal or a deletion that is on its way is not looked at again.
+**Cost.** A post has about 25 bytes more between nodes, and its session and its room read the clock. A post that is late, slowly checked or the first to wake its room costs a read of one record. A removal takes one more round trip. It waits until the room or its next owner answers, and for 6.5 s at most.
+
+**What remains.** If a room has no owner for all that time, its next one may find a post on the disks that had its place before the removal. That post comes before all that follow the answer. A post that is in a stalled link through a leave, a removal and a new join still appears. A signal or a deletion that is on its way is not looked at again.

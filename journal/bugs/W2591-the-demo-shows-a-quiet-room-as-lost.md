@@ -6,6 +6,6 @@
 
 **Cause.** Rooms start on demand, and the page demands a running entity.
 
-**Why it is open.** No fix has been tried. The page should go by the client's `live`.
+**Fix.** The header goes by the client's `live`, and says that a room without a node sleeps.
 
-**Test.** `OpenBugsTest#theDemoShowsAQuietRoomAsBackAfterAKill` is marked. It runs the case `open/demo-waits-for-quiet-room` on real nodes.
+**Test.** `DemoTest#aQuietRoomIsShownAsBackAfterItsNodeIsKilled`, and the case `versions/demo-waits-for-quiet-room`.

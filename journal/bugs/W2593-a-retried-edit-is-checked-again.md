@@ -6,6 +6,8 @@
 
 **Cause.** `Corrections` asks the hooks before the room has looked for the key.
 
-**Why it is open.** No fix has been tried. The room should look for the key first, as it does for a post.
+**Fix.** The room is asked for the key before the hooks are, if the post has been edited. It is asked again before a refusal, since the first try may have been carried out during the retry's check. The question is a deletion of nothing with that key, which a room of 0.1.0 answers too.
 
-**Test.** `OpenBugsTest#aRetriedEditIsNotCheckedAgain` is marked. It runs the case `open/edit-is-checked-again` on real nodes.
+**Test.** `ChecksAcrossNodesTest`, and the case `conversations/edit-is-checked-again`.
+
+**Cost.** One more round trip for a keyed edit that is refused, or whose post has been edited before. Two tries that overlap on different nodes are still both checked.

@@ -312,7 +312,7 @@ public final class Codec {
         replaced.stream().allMatch(old -> unknownParts.isOfJava(ValueTree.parse(old.toArray())));
     List<Bytes> results =
         stored.stream()
-            .map(old -> Objects.requireNonNull(unknownParts.carryOver(old, next, "the value")))
+            .map(old -> unknownParts.carryOver(old, next))
             .map(carried -> unknownParts.withDefaults(carried, isOfJava))
             .map(ValueTree::encode)
             .distinct()

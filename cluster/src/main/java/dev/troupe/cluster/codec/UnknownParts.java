@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: {@link #carryOver} either puts every unknown part of the stored value at the same
  * place in the new value, or throws. Places are the same field of the same record, the same key of
  * a map, and an element of a list or set whose known parts have not changed. Where two items could
- * have one place, it throws. So it does for a value that this version cannot read.
+ * have one place, it throws. So it does for a value that this version cannot read. Only an entry
+ * that has surely been {@linkplain RemovedEntries removed} from its map takes such parts with it.
  */
 final class UnknownParts {
   private final Registry registry;
@@ -169,11 +170,24 @@ final class UnknownParts {
   /**
    * The value that replaces {@code stored}: {@code written}, with what is unknown in the former.
    *
-   * @param written null for a field that holds its default
-   * @param where names the place, for the exception
    * @throws DecodeException if an unknown part has no place in the new value
    */
-  @Nullable ValueTree carryOver(ValueTree stored, @Nullable ValueTree written, String where) {
+  ValueTree carryOver(ValueTree stored, ValueTree written) {
+    var removed = new RemovedEntries();
+    ValueTree carried = carryInto(stored, written, "the value", removed);
+    if (!removed.isEmpty()
+        && removed.placeOfADoubt(visible(stored), visible(written)) instanceof String where) {
+      throw noPlace(where);
+    }
+    return carried;
+  }
+
+  /**
+   * @param written null for a field that holds its default
+   * @param where names the place, for the exception
+   */
+  private @Nullable ValueTree carryOver(
+      ValueTree stored, @Nullable ValueTree written, String where, RemovedEntries removed) {
     if (isKnown(stored)) {
       return written;
     }
@@ -185,21 +199,28 @@ final class UnknownParts {
           when written instanceof Fields next
               && next.type() == old.type()
               && registry.find(old.type()) instanceof RecordFormat format ->
-          carryOverFields(old, next, format);
+          carryOverFields(old, next, format, removed);
       case Items old when written instanceof Items next && next.kind() == old.kind() ->
-          carryOverItems(old, next.items(), where);
+          carryOverItems(old, next.items(), where, removed);
+      case Items old when written == null && old.kind() == ValueKind.MAP -> {
+        var _ = carryOverItems(old, List.of(), where, removed);
+        yield null;
+      }
       case Entry old when written instanceof Entry next ->
           new Entry(
-              carryInto(old.key(), next.key(), where), carryInto(old.value(), next.value(), where));
+              carryInto(old.key(), next.key(), where, removed),
+              carryInto(old.value(), next.value(), where, removed));
       default -> throw noPlace(where);
     };
   }
 
-  private ValueTree carryInto(ValueTree stored, ValueTree written, String where) {
-    return Objects.requireNonNull(carryOver(stored, written, where));
+  private ValueTree carryInto(
+      ValueTree stored, ValueTree written, String where, RemovedEntries removed) {
+    return Objects.requireNonNull(carryOver(stored, written, where, removed));
   }
 
-  private Fields carryOverFields(Fields stored, Fields written, RecordFormat format) {
+  private Fields carryOverFields(
+      Fields stored, Fields written, RecordFormat format, RemovedEntries removed) {
     var merged = new TreeMap<>(written.fields());
     stored
         .fields()
@@ -208,11 +229,14 @@ final class UnknownParts {
                 merged.compute(
                     tag,
                     (_, next) ->
-                        format.has(tag) ? carryOver(field, next, format.nameOf(tag)) : field));
+                        format.has(tag)
+                            ? carryOver(field, next, format.nameOf(tag), removed)
+                            : field));
     return new Fields(stored.type(), merged);
   }
 
-  private Items carryOverItems(Items stored, List<ValueTree> written, String where) {
+  private Items carryOverItems(
+      Items stored, List<ValueTree> written, String where, RemovedEntries removed) {
     Map<Bytes, List<Integer>> before = placesOf(stored, stored.items());
     Map<Bytes, List<Integer>> after = placesOf(stored, written);
     boolean hasNoneMoved = before.equals(after);
@@ -221,7 +245,11 @@ final class UnknownParts {
         (identity, from) -> {
           List<ValueTree> alike = from.stream().map(stored.items()::get).toList();
           List<Integer> to = after.getOrDefault(identity, List.of());
-          if (alike.stream().allMatch(this::isKnown)) {
+          if (to.isEmpty() && alike.size() == 1 && isReadableEntry(alike.getFirst())) {
+            ValueTree entry = alike.getFirst();
+            removed.add(visible(entry), recordsWithUnknownFields(entry), where);
+            return;
+          } else if (alike.stream().allMatch(this::isKnown)) {
             return;
           } else if (to.isEmpty()) {
             throw noPlace(where);
@@ -241,11 +269,32 @@ final class UnknownParts {
                 where + " has items that only another version can tell apart");
           }
           for (int i = 0; i < to.size(); i++) {
-            merged.set(to.get(i), carryInto(alike.get(i), written.get(to.get(i)), where));
+            merged.set(to.get(i), carryInto(alike.get(i), written.get(to.get(i)), where, removed));
           }
           merged.addAll(alike.subList(to.size(), alike.size()));
         });
     return new Items(stored.kind(), merged);
+  }
+
+  private boolean isReadableEntry(ValueTree item) {
+    return item instanceof Entry && isKnown(visible(item));
+  }
+
+  /** Each as this version reads it. */
+  private List<Fields> recordsWithUnknownFields(ValueTree value) {
+    var found = new ArrayList<Fields>();
+    var _ =
+        anyPartRead(
+            value,
+            part -> {
+              if (part instanceof Fields record
+                  && registry.find(record.type()) instanceof RecordFormat format
+                  && !record.fields().keySet().stream().allMatch(format::has)) {
+                found.add((Fields) visible(record));
+              }
+              return false;
+            });
+    return found;
   }
 
   private Map<Bytes, List<Integer>> placesOf(Items container, List<ValueTree> items) {

@@ -34,6 +34,16 @@ sealed interface ValueTree {
   /** One entry of a map. */
   record Entry(ValueTree key, ValueTree value) implements ValueTree {}
 
+  /** What lies directly inside it. */
+  default List<ValueTree> parts() {
+    return switch (this) {
+      case Fields record -> List.copyOf(record.fields().values());
+      case Items items -> items.items();
+      case Entry(ValueTree key, ValueTree held) -> List.of(key, held);
+      case Leaf _, Default _, Constant _ -> List.of();
+    };
+  }
+
   /** Throws {@link DecodeException} if the bytes are damaged. */
   static ValueTree parse(byte[] bytes) {
     Input in = new Input().wrap(bytes, 0, bytes.length);

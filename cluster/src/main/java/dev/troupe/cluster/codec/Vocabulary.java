@@ -71,7 +71,7 @@ public final class Vocabulary {
         names.put(each.id, each.hashes().sorted().toArray());
       }
     }
-    for (ValueTree part : partsOf(value)) {
+    for (ValueTree part : value.parts()) {
       // No field names the enum of a constant that lies in one of type Object, or in no record.
       if (withConstants
           && part instanceof Constant constant
@@ -81,15 +81,6 @@ public final class Vocabulary {
       }
       gather(part, withConstants, registry, names);
     }
-  }
-
-  private static List<ValueTree> partsOf(ValueTree value) {
-    return switch (value) {
-      case Fields record -> List.copyOf(record.fields().values());
-      case Items items -> items.items();
-      case Entry(ValueTree key, ValueTree held) -> List.of(key, held);
-      case Leaf _, Default _, Constant _ -> List.of();
-    };
   }
 
   /** The way back from {@link #encode}. */
@@ -165,7 +156,7 @@ public final class Vocabulary {
     return isHidden(value)
         || (value instanceof Fields record
             && record.fields().keySet().stream().anyMatch(tag -> lacks(record.type(), tag)))
-        || partsOf(value).stream().anyMatch(this::lacksPartsOf);
+        || value.parts().stream().anyMatch(this::lacksPartsOf);
   }
 
   /** Whether the version reads this as if it had not been written. */

@@ -215,11 +215,7 @@ class DemoTest {
     try (var browser = new Browser(profile)) {
       browser.newTab();
       visit(browser, "eli");
-      browser.see("#tally", " of 5");
-      for (String down : browser.texts(".node[data-state=down] .name")) {
-        browser.click("[aria-label='Start " + down + "']");
-      }
-      browser.see("#tally", "5 of 5");
+      startAllNodes(browser);
       browser.enter("#join input", "ferry");
       browser.see("#room-name", "ferry");
       say(browser, "aboard");
@@ -279,8 +275,32 @@ class DemoTest {
     }
   }
 
+  /** W2591. */
   @Test
   @Order(7)
+  void aQuietRoomIsShownAsBackAfterItsNodeIsKilled(@TempDir Path profile) throws IOException {
+    try (var browser = new Browser(profile)) {
+      browser.newTab();
+      visit(browser, "gus");
+      startAllNodes(browser);
+      browser.enter("#join input", "quiet");
+      browser.see("#room-name", "quiet");
+      say(browser, "the only post");
+      String home = browser.see("#room-state", "runs on ").replace("runs on ", "");
+
+      browser.click("[aria-label='Kill " + home + "']");
+
+      browser.see("#tally", "4 of 5");
+      await()
+          .atMost(PATIENCE)
+          .until(
+              () -> browser.see("#room-state:not(.away)", ""),
+              state -> !state.isEmpty() && !state.contains(home));
+    }
+  }
+
+  @Test
+  @Order(8)
   void stoppingItLeavesNoProcessAndNoFile() {
     List<ProcessHandle> nodes = ProcessHandle.of(demo.pid()).orElseThrow().descendants().toList();
     assertThat(nodes).hasSizeGreaterThanOrEqualTo(3);
@@ -292,6 +312,14 @@ class DemoTest {
     assertThat(nodes).noneMatch(ProcessHandle::isAlive);
     assertThat(temporary).isEmptyDirectory();
     assertThat(demo.log()).content().doesNotContain("Exception");
+  }
+
+  private static void startAllNodes(Browser browser) {
+    browser.see("#tally", " of 5");
+    for (String down : browser.texts(".node[data-state=down] .name")) {
+      browser.click("[aria-label='Start " + down + "']");
+    }
+    browser.see("#tally", "5 of 5");
   }
 
   private static boolean isElsewhere(String connection, String node) {

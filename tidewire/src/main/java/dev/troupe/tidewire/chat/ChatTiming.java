@@ -19,6 +19,12 @@ public final class ChatTiming {
   /** For so long the hooks may check a post. */
   public static final Duration LONGEST_CHECK = Duration.ofSeconds(30);
 
+  /**
+   * A room that moves gives up a check that has taken so long. Its post has been answered as
+   * unconfirmed, so its author sends it again.
+   */
+  public static final Duration CHECK_IN_A_MOVE = Duration.ofSeconds(3);
+
   /** A post is refused once it is so old, whatever it has waited for in its room. */
   public static final Duration OLDEST_POST = Duration.ofMinutes(1);
 

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.troupe.names.Placement;
 import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.ChatTiming;
 import dev.troupe.tidewire.chat.Erasure;
 import dev.troupe.tidewire.chat.ErasureProgress;
 import dev.troupe.tidewire.chat.Erasures;
@@ -143,6 +144,26 @@ class OnItsWayTest {
 
     dan.answerTo(id);
     assertThat(texts("stalled")).isEqualTo(atTheAnswer);
+  }
+
+  /** W2490. The room has its disks, and only the remover's node cannot reach it. */
+  @Test
+  void aRemovalWaitsOutACommitOfARoomThatSeemsToBeAway() {
+    signInBesideTheRoom("lea", "beyond");
+    var cluster = servers.server(2).node().cluster();
+    servers.stall(PATIENCE, 2, 1);
+    try {
+      await().atMost(PATIENCE).until(() -> cluster.reachable().size() < 4);
+      long began = chat.nanoTime();
+
+      chat.backend().removeMember("lea", "beyond", PATIENCE).join();
+
+      assertThat(Duration.ofNanos(chat.nanoTime() - began))
+          .isGreaterThan(ChatTiming.STANDING_LASTS.plus(ChatTiming.TO_COMMIT));
+    } finally {
+      servers.heal();
+      await().atMost(PATIENCE).until(() -> cluster.reachable().size() == 4);
+    }
   }
 
   /** W2491. */

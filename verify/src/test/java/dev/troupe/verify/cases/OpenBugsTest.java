@@ -42,37 +42,9 @@ class OpenBugsTest {
 
   @Test
   @Cores(2)
-  @KnownBug(value = "C2590", race = true)
-  void oldCodeCanRemoveAnEntryThatNewCodeHasStored() {
-    assertPasses("open/rollback-blocks-removal");
-  }
-
-  @Test
-  @Cores(3)
-  @KnownBug(value = "W2591", race = true)
-  void theDemoShowsAQuietRoomAsBackAfterAKill() {
-    assertPasses("open/demo-waits-for-quiet-room");
-  }
-
-  @Test
-  @Cores(2)
   @KnownBug("W2592")
   void anArchiveThatIsAddedAfterPushGetsTheKeptPosts() {
     assertPasses("open/late-archive");
-  }
-
-  @Test
-  @Cores(2)
-  @KnownBug("W2593")
-  void aRetriedEditIsNotCheckedAgain() {
-    assertPasses("open/edit-is-checked-again");
-  }
-
-  @Test
-  @Cores(2)
-  @KnownBug(value = "W2604", race = true)
-  void aSlowCheckDelaysNobodyElseWhileItsRoomMoves() {
-    assertPasses("open/slow-check-stalls-a-moving-room");
   }
 
   @Test

@@ -204,9 +204,10 @@ function markRead() {
 function showHeader() {
   const room = chosen();
   const home = room && cluster.homeOf(room.name);
-  const here = home && room.live;
+  const here = room?.live;
+  const place = home ? `runs on ${home}` : "sleeps until its next post"; // Rooms start on demand.
   find("#room-name").textContent = room ? `#${room.name}` : signedIn && !wanted.size ? "Join a room" : "Connecting…";
-  find("#room-state").textContent = !room ? "" : here ? `runs on ${home}` : "waiting for the room…";
+  find("#room-state").textContent = !room ? "" : here ? place : "waiting for the room…";
   find("#typing").textContent = room ? room.whoIsTyping() || room.whoHasSeenAll(me) : "";
   find("#room-state").classList.toggle("away", !here);
 }

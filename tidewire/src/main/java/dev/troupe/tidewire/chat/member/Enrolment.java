@@ -37,9 +37,6 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
   /** Until then a request wins, so that a user who keeps joining cannot fend off its removal. */
   private static final long PROMPT = Duration.ofMillis(500).toNanos();
 
-  /** The rates of clocks differ. */
-  private static final Duration SLACK = Duration.ofMillis(50);
-
   /** Its timer. */
   record Try() {}
 
@@ -89,9 +86,6 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
 
   /** Whether the user is known to have had no stay in the room, so that no post is on its way. */
   private boolean wasNeverThere;
-
-  /** Whether the room was out of reach when its head was last asked for. */
-  private boolean isRoomAway;
 
   /** Once the removal is made. */
   private @Nullable Version removed;
@@ -181,7 +175,6 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
   }
 
   private void remove(Context<Try> self, @Nullable Position end) {
-    isRoomAway = needsEnd && end == null;
     awaitTurn(self, new Effect.Out(room, end, true));
   }
 
@@ -238,12 +231,12 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
 
   /**
    * No session sends another post of the user. Those on their way need the room's word, or else the
-   * time after which it would read the user's record for them. A room that is only slow may also be
-   * writing one.
+   * time after which it would read the user's record for them, and has written what it has let in.
+   * A room that seems out of reach may be at work all the same.
    */
   private void awaitRoom(Context<Try> self, Version made) {
     removed = made;
-    Duration wait = ChatTiming.STANDING_LASTS.plus(isRoomAway ? SLACK : ChatTiming.TO_COMMIT);
+    Duration wait = ChatTiming.STANDING_LASTS.plus(ChatTiming.TO_COMMIT);
     done.completeOnTimeout(made, wait.toMillis(), TimeUnit.MILLISECONDS);
     tellRoom(self, made);
   }

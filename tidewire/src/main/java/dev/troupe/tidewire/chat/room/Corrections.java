@@ -10,6 +10,7 @@ import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.Rejections;
 import dev.troupe.tidewire.chat.Request;
+import dev.troupe.tidewire.chat.Ruling;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Event.Published;
 import dev.troupe.topics.Key;
@@ -19,6 +20,7 @@ import dev.troupe.topics.Revision.Withdrawal;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,15 +68,63 @@ public record Corrections(
           ? answer(new Notice.Done(request.tag()))
           : refusal(request, Refusal.NO_SUCH_POST);
     }
-    return mayChange(user, request, post)
+    return switch (request) {
+      case Request.Edit edit when post.revision() == null -> judge(user, edit, post);
+      case Request.Edit edit -> unlessRetry(user, edit, () -> judge(user, edit, post));
+      case Request.Delete delete ->
+          mayChange(user, delete, post)
+              .thenCompose(
+                  isAllowed ->
+                      isAllowed
+                          ? completedFuture(_ -> send(delete))
+                          : refusal(delete, Refusal.FORBIDDEN));
+    };
+  }
+
+  /** An earlier try may have been carried out while the hooks were asked about this one. */
+  private CompletableFuture<Step> judge(
+      @Nullable String user, Request.Edit edit, Published<Post> original) {
+    var post = new Post(original.message().author(), edit.text(), edit.data(), 0);
+    Key key = keyOf(user, edit);
+    return mayChange(user, edit, original)
         .thenCompose(
             isAllowed ->
-                switch (request) {
-                  case Request.Edit edit when isAllowed ->
-                      check(user, edit, post.message().author());
-                  case Request.Delete delete when isAllowed -> completedFuture(_ -> send(delete));
-                  default -> refusal(request, Refusal.FORBIDDEN);
-                });
+                isAllowed && moderator.isOn()
+                    ? moderator.check(edit.room(), post, key)
+                    : completedFuture(isAllowed ? Ruling.ALLOWED : Ruling.REFUSED))
+        .thenCompose(
+            ruling -> {
+              if (ruling.isAllowed()) {
+                return completedFuture(standing -> send(edit, post, key, standing));
+              }
+              Answer refusal = Room.answer(edit.tag(), new Receipt.Rejected(Rejections.of(ruling)));
+              return unlessRetry(user, edit, () -> answer(refusal));
+            });
+  }
+
+  /** A deletion of nothing changes nothing, but the room looks for its key. */
+  private CompletableFuture<Step> unlessRetry(
+      @Nullable String user, Request.Edit edit, Supplier<CompletableFuture<Step>> ifNew) {
+    if (!(keyOf(user, edit) instanceof Key key)) {
+      return ifNew.get();
+    }
+    return rooms
+        .get(edit.room())
+        .submit(key, edit.after(), ticket -> new Room.Delete(List.of(), ticket))
+        .thenCompose(
+            receipt ->
+                receipt.equals(Reviser.GONE)
+                    ? ifNew.get()
+                    : answer(Room.answer(edit.tag(), receipt)));
+  }
+
+  /**
+   * No name has a control character, so an edit is never taken for the retry of a post or of
+   * another post's edit.
+   */
+  private static @Nullable Key keyOf(@Nullable String user, Request.Edit edit) {
+    String whose = (user == null ? "" : user) + "\n" + edit.number();
+    return edit.key() == null ? null : new Key(whose, edit.key());
   }
 
   private CompletableFuture<Boolean> mayChange(
@@ -89,31 +139,12 @@ public record Corrections(
                 : hooks.mayDelete(user, post));
   }
 
-  private CompletableFuture<Step> check(@Nullable String user, Request.Edit edit, String author) {
-    var post = new Post(author, edit.text(), edit.data(), 0);
-    // No name has a control character, so an edit is never taken for the retry of a post or of
-    // another post's edit.
-    String whose = (user == null ? "" : user) + "\n" + edit.number();
-    Key key = edit.key() == null ? null : new Key(whose, edit.key());
-    Step send =
-        standing ->
-            rooms
-                .get(edit.room())
-                .submit(
-                    key,
-                    edit.after(),
-                    ticket -> Room.Edit.of(edit.number(), post, standing, ticket))
-                .thenApply(receipt -> Room.answer(edit.tag(), receipt));
-    if (!moderator.isOn()) {
-      return completedFuture(send);
-    }
-    return moderator
-        .check(edit.room(), post, key)
-        .thenCompose(
-            ruling ->
-                ruling.isAllowed()
-                    ? completedFuture(send)
-                    : answer(Room.answer(edit.tag(), new Receipt.Rejected(Rejections.of(ruling)))));
+  private CompletableFuture<Answer> send(
+      Request.Edit edit, Post post, @Nullable Key key, @Nullable Standing standing) {
+    return rooms
+        .get(edit.room())
+        .submit(key, edit.after(), ticket -> Room.Edit.of(edit.number(), post, standing, ticket))
+        .thenApply(receipt -> Room.answer(edit.tag(), receipt));
   }
 
   private CompletableFuture<Answer> send(Request.Delete delete) {

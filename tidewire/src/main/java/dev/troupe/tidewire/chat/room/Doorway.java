@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.troupe.process.Context;
+import dev.troupe.process.Pid;
 import dev.troupe.tidewire.chat.ChatTiming;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.Rejections;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,8 @@ final class Doorway {
   private static final long STANDING_LASTS = ChatTiming.STANDING_LASTS.toNanos();
   private static final long LONGEST_WAY = ChatTiming.LONGEST_WAY.toNanos();
   private static final long OLDEST = ChatTiming.OLDEST_POST.toNanos();
+
+  private static final long HOLDS_UP_A_MOVE = ChatTiming.CHECK_IN_A_MOVE.toNanos();
 
   /** A record may be too old by the time that it has been read. */
   private static final int MOST_READS = 3;
@@ -67,6 +71,9 @@ final class Doorway {
 
     /** For the first in the line. */
     int reads;
+
+    /** Whether only {@link Room.Checked} lets it go on. */
+    boolean awaitsWord;
   }
 
   private final Context<Room.Command> self;
@@ -120,8 +127,21 @@ final class Doorway {
 
   /** Refuses all that wait, for good. */
   void clear() {
+    refuseAll(FORBIDDEN);
+  }
+
+  void refuseAll(String why) {
     if (lines != null) {
-      List.copyOf(lines.keySet()).forEach(it -> refuseAllOf(it, FORBIDDEN));
+      List.copyOf(lines.keySet()).forEach(it -> refuseAllOf(it, why));
+    }
+  }
+
+  /** See {@link Room.Checked}. */
+  void onChecked(String user) {
+    var lane = new Lane(user, true);
+    if (lineOf(lane) instanceof Line line && line.awaitsWord) {
+      line.awaitsWord = false;
+      settle(lane, line);
     }
   }
 
@@ -160,7 +180,7 @@ final class Doorway {
       long now = parts.node().nanoTime();
       Ticket ticket = topic.afterHolding(request.ticket(), Duration.ofNanos(now - cameAt));
       if (!ruling.isDone()) {
-        self.onComplete(ruling, _ -> settle(lane, line), _ -> settle(lane, line));
+        await(ruling, lane, line, HOLDS_UP_A_MOVE - (now - cameAt));
         return;
       } else if (isClosed(request, madeAt)) {
         topic.reject(ticket, FORBIDDEN);
@@ -187,6 +207,18 @@ final class Doorway {
       line.reads = 0;
     }
     requireNonNull(lines).remove(lane, line);
+  }
+
+  /** A room finishes its callbacks before it moves, but does not wait for messages to come. */
+  private void await(CompletableFuture<Ruling> ruling, Lane lane, Line line, long patience) {
+    if (patience > 0) {
+      var ended = ruling.copy().completeOnTimeout(Ruling.REFUSED, patience, TimeUnit.NANOSECONDS);
+      self.onComplete(ended, _ -> settle(lane, line), _ -> settle(lane, line));
+    } else {
+      line.awaitsWord = true;
+      Pid<Room.Command> room = self.pid();
+      var _ = ruling.whenComplete((_, _) -> room.send(new Room.Checked(lane.user())));
+    }
   }
 
   private void read(Lane lane, Line line, long now) {

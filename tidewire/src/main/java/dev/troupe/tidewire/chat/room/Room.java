@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.chat.room;
 
 import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.names.Kept;
 import dev.troupe.node.Node;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -104,6 +105,10 @@ public final class Room implements Behavior<Room.Command> {
   @TypeName("dev.troupe.tidewire.chat.Room$Keep")
   public record Keep(TopicLimits limits, long turn, Ticket ticket) implements Command {}
 
+  /** The room's own word that a slow check of this user's post has ended. */
+  @TypeName("dev.troupe.tidewire.chat.Room$Checked")
+  record Checked(String user) implements Command {}
+
   /** What a node's rooms share. {@code records} reads a user's record. */
   public record Parts(
       Node node,
@@ -186,6 +191,7 @@ public final class Room implements Behavior<Room.Command> {
     switch (command) {
       case Publish request -> doorway(self).add(request);
       case Edit request -> doorway(self).add(request);
+      case Checked(var user) -> doorway(self).onChecked(user);
       case Delete(var numbers, var ticket) -> reviser(self).withdraw(numbers, ticket);
       case Erase(long claimed, var ticket) -> {
         if (turn().take(claimed, ticket, topic)) {
@@ -209,6 +215,13 @@ public final class Room implements Behavior<Room.Command> {
           reviser(self).keep(limits, ticket);
         }
       }
+    }
+  }
+
+  @Override
+  public void onStop(Context<Command> self, Reason reason) {
+    if (doorway != null && reason.equals(Kept.MOVED)) {
+      doorway.refuseAll(Rejections.UNAVAILABLE);
     }
   }
 
