@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.protocol.HedgeBudget;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.view.View;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.log.runtime.HeldLog;
@@ -139,6 +140,20 @@ class SteadyStoriesTest extends RecordsStories {
   @Test
   void norDoesItOnDisksThatAreHalfAsFast() {
     silenceASeatBesideDisksOf(100_000);
+  }
+
+  /** The disks work all the time, but one message of commits takes them over 5 s. */
+  @Test
+  @KnownBug("D1670")
+  void aBurstOnDisksThatAreSlowerStillCostsNoName() {
+    start(5);
+    List<HeldLog> logs = openMany(300);
+    simulation.machines().forEach(machine -> LogDisk.limit(machine, 10_000));
+
+    logs.forEach(log -> append(log, 1_000));
+    simulation.runFor(ofSeconds(60));
+
+    assertThat(logs).allMatch(log -> log.tip().last() == START + 1);
   }
 
   private void silenceASeatBesideDisksOf(int bytesASecond) {
