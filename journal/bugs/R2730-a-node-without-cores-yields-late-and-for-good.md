@@ -8,6 +8,6 @@
 
 **Fix.** See [the decision](../a-slow-nodes-work.md). A node yields while it still keeps up, and until its cores return. A process leaves once it has cost as much as a move, or stays if it cannot finish its work. The share comes back a minute after the yield.
 
-**Test.** `HealthTest#oneWhoseCoresAreTakenYieldsBeforeItIsFarBehindAndOnlyWhatItMust`, `CoreGaugeTest`, and the four tests of `YieldingTest` from `thoseThatHaveCostAsMuchAsAMoveLeaveAtOnceAndTheOthersOnlyTrickleAway` on.
+**Test.** `HealthTest#oneWhoseCoresAreTakenYieldsBeforeItIsFarBehindAndOnlyWhatItMust`, `CoreGaugeTest`, and the five tests of `YieldingTest` from `thoseThatHaveCostAsMuchAsAMoveLeaveAtOnceAndTheOthersOnlyTrickleAway` on.
 
 **Cost.** More entities move, and they move back. That also holds after a rest, or a drain that was called off.

@@ -52,7 +52,9 @@ final class Rebalancer {
   private static final long TO_ARRIVE = Duration.ofSeconds(5).toNanos();
   private static final long AFTER_A_LOSS = Duration.ofSeconds(15).toNanos();
 
-  /** A node that has had to give its processes up may soon have to again. */
+  /**
+   * A node that has had to give its processes up may soon have to again, most of all after a loss.
+   */
   private static final long BEFORE_GIVING_BACK = Duration.ofSeconds(60).toNanos();
 
   /** Moves can be called off, and a new node so slow that some of its share starts elsewhere. */
@@ -70,20 +72,27 @@ final class Rebalancer {
    * What a new member gets, once it has declared the kind.
    *
    * @param ours the part of what it lacks that this node gives
+   * @param rest for how long after a loss it waits
    * @param tried the names that its rounds have picked so far
    */
   private record Share(
-      NodeId member, EntityKind kind, double ours, int round, long due, Set<String> tried) {
-    Share(NodeId member, EntityKind kind, double ours, long due) {
-      this(member, kind, ours, 1, due, new HashSet<>());
+      NodeId member,
+      EntityKind kind,
+      double ours,
+      long rest,
+      int round,
+      long due,
+      Set<String> tried) {
+    Share(NodeId member, EntityKind kind, double ours, long rest, long due) {
+      this(member, kind, ours, rest, 1, due, new HashSet<>());
     }
 
-    Share anew(long later) {
-      return new Share(member, kind, ours, later);
+    Share afterALossAt(long time) {
+      return new Share(member, kind, ours, rest, time + rest);
     }
 
     Share inRound(int next, long later) {
-      return new Share(member, kind, ours, next, later, tried);
+      return new Share(member, kind, ours, rest, next, later, tried);
     }
   }
 
@@ -163,7 +172,7 @@ final class Rebalancer {
   void onPeerDown() {
     restUntil = entityHost.rpc.now() + AFTER_A_LOSS;
     planned.removeIf(move -> move.nextOwner() != null);
-    owed.replaceAll(share -> share.anew(restUntil));
+    owed.replaceAll(share -> share.afterALossAt(entityHost.rpc.now()));
   }
 
   /**
@@ -177,7 +186,7 @@ final class Rebalancer {
       NodeId member = each.id();
       for (EntityKind kind : entityHost.kinds()) {
         if (!members.contains(member)) {
-          owe(member, kind, restUntil);
+          owe(member, kind, AFTER_A_LOSS, restUntil);
         }
       }
     }
@@ -187,13 +196,13 @@ final class Rebalancer {
   /** That node had yielded, rested or drained. */
   void onHostingAgain(NodeId member) {
     owed.removeIf(share -> share.member().equals(member));
-    long due = Math.max(restUntil, entityHost.rpc.now() + BEFORE_GIVING_BACK);
-    entityHost.kinds().forEach(kind -> owe(member, kind, due));
+    long due = entityHost.rpc.now() + BEFORE_GIVING_BACK;
+    entityHost.kinds().forEach(kind -> owe(member, kind, BEFORE_GIVING_BACK, due));
   }
 
-  private void owe(NodeId member, EntityKind kind, long due) {
+  private void owe(NodeId member, EntityKind kind, long rest, long due) {
     if (kind.options.rebalance() && kind.running() > 0) {
-      owed.add(new Share(member, kind, kind.running() / runningAnywhere(kind), due));
+      owed.add(new Share(member, kind, kind.running() / runningAnywhere(kind), rest, due));
     }
   }
 

@@ -47,6 +47,9 @@ final class CoreSymptoms {
   /** Of the last 8 looks. */
   private static final int LATE_LOOKS = 4;
 
+  /** What is denied to a nearly idle node says little. */
+  private static final double MOST_GROWTH = 2;
+
   private static final int LAST_SIXTEEN = (1 << 16) - 1;
   private static final int LAST_EIGHT = (1 << 8) - 1;
   private static final int LAST_FOUR = 0b1111;
@@ -92,9 +95,13 @@ final class CoreSymptoms {
     return (squeezedLooks & LAST_FOUR) != 0;
   }
 
-  /** Whether it would be squeezed now, if it used so much of its cores. */
+  /**
+   * Whether it would be squeezed now, if it used so much of its cores. A host takes time only from
+   * a core that wants to run, so it would take more than it does.
+   */
   boolean wouldBeSqueezedBy(double use) {
-    return isSqueezed(new Cores(use, recentDenial));
+    double growth = use > recentUse ? use / Math.max(recentUse, use / MOST_GROWTH) : 1;
+    return isSqueezed(new Cores(use, growth * recentDenial));
   }
 
   boolean isStarved() {

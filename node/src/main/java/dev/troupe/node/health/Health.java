@@ -296,7 +296,8 @@ public final class Health implements Protocol<HealthMessage> {
       }
       long taken = places.values().stream().filter(it -> sharePlaces(it.ailment, its)).count();
       int each = isOfCores(its) ? MEMBERS_A_PLACE_TO_YIELD : MEMBERS_A_PLACE;
-      if (taken >= Math.max(1, members.size() / each)) {
+      int keptForWorse = isOfCores(its) && request.delayNanos() < CoreSymptoms.BEHIND ? 1 : 0;
+      if (taken >= Math.max(1, members.size() / each - keptForWorse)) {
         host.send(patient, Lane.URGENT, new Full());
         return;
       }

@@ -197,6 +197,7 @@ class HealthTest implements Scenario {
     assertThat(squeezed.health.lacksCores()).isTrue();
 
     squeezed.used = 0.2;
+    squeezed.stolen = 0.25;
     squeezed.wait = QUICK;
     cluster.runUntil(ofSeconds(6), () -> squeezed.hasRoom);
     cluster.runFor(ofMinutes(5));
@@ -205,6 +206,20 @@ class HealthTest implements Scenario {
 
     squeezed.stolen = 0;
     cluster.runUntil(ofSeconds(30), () -> !squeezed.rests && squeezed.health.ailment() == null);
+  }
+
+  @Test
+  void thoseThatStillKeepUpLeaveAPlaceForOneThatDoesNot() {
+    mostResting = 5;
+    start(1, 30);
+    for (Patient squeezed : patients.subList(0, 6)) {
+      squeezed.squeeze(ofMillis(20));
+      cluster.runFor(ofSeconds(10));
+    }
+    assertThat(resting()).isEqualTo(4);
+
+    patients.getLast().squeeze(SLOW);
+    cluster.runUntil(ofSeconds(15), patients.getLast().health::isYielding);
   }
 
   @Test

@@ -126,6 +126,19 @@ class YieldingTest {
   }
 
   @Test
+  void aLossPutsThatOffForAnotherMinute() {
+    yielding.callOffYielding();
+    cluster.simulation().runFor(ofSeconds(30));
+    var cut = cluster.simulation().network().isolate(cluster.machine(0));
+    cluster.simulation().runFor(ofSeconds(5));
+    cut.heal();
+
+    cluster.simulation().runFor(ofSeconds(50));
+    assertThat(hostedOn(0)).isZero();
+    cluster.simulation().runUntil(ofSeconds(60), () -> hostedOn(0) >= BATCH / 3 - 2);
+  }
+
+  @Test
   void oneWhoseWorkNeverEndsStaysAndLosesNothing() {
     yielding.callOffYielding();
     for (int node = 0; node < 3; node++) {
