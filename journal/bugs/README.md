@@ -851,7 +851,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [L2609](L2609-a-new-cluster-stalls-on-few-cores.md). A new cluster on few cores makes no progress at first (*open*)
 - [L2610](L2610-much-data-makes-a-restart-slow.md). Much data makes a restart of all nodes slow (*open*)
 - [C2611](C2611-bursts-end-streams.md). Bursts that nothing paces end streams or fill the heap (*open*)
-- [W2612](W2612-push-misses-a-member-whose-link-broke.md). Push misses a member whose connection has just broken (*open*)
+- [W2612](W2612-push-misses-a-member-whose-link-broke.md). Push misses a member whose connection has just broken
 - [D2613](D2613-erased-texts-stay-on-large-disks.md). Erased texts can stay on disk for hours (*open*)
 - [D2614](D2614-a-backup-has-no-manifest.md). A restore from the wrong or uneven copies is called sound (*open*)
 - [D2615](D2615-keys-cannot-be-revoked.md). A leaked key cannot be revoked, and two ports have no TLS (*open*)

@@ -2,10 +2,16 @@
 
 **Found by** a model's reading of the journal.
 
-**How it shows.** A member whose connection broke unnoticed in the last minute gets no push. Nor does anybody in a room of over 10,000 members.
+**How it showed.** A member whose connection broke unnoticed in the last minute got no push.
 
-**Cause.** Presence is taken for delivery.
+**Cause.** A session that lived was taken for a client that reads.
 
-**Why it is open.** No fix has been tried. A member could count as online only once its client has acknowledged the post.
+**Fix.** For each exported batch, the clients of its rooms' members get a ping. A member none of whose clients answers within 3 s is told of in a later call. The batch is not safe until then, so a room's next owner does it all again. The sessions on a node of 0.1.0 still count as long as they live.
 
-**Test.** `OpenBugsTest#aMemberWhoseLinkHasJustBrokenGetsAPush` is marked. It runs the case `open/broken-link-gets-no-push` on real nodes.
+**Test.** `BrokenLinkTest`, and the case `conversations/broken-link-gets-no-push` on real nodes.
+
+**Cost.** With push on, a ping and a pong for each connection and batch, and a second question to each node. A client that is over 3 s behind gets a needless push. A join or leave waits for a pong that is due.
+
+**The option that lost.** The export could wait for the pongs, which is less code. But among many clients some link is always broken, so every batch would take 3 s.
+
+Rooms of over 10,000 members still get no push, which is a limit in the manual.

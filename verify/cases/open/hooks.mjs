@@ -1,5 +1,5 @@
 // The chat beside a backend's webhooks.
-import {CONTROL, client, cluster, history, link, post, range, ready, sleep, start, stop, troupe, until, verdict} from "../rig/chat.mjs";
+import {CONTROL, client, cluster, history, post, range, ready, sleep, start, stop, troupe, until, verdict} from "../rig/chat.mjs";
 import {add, backend, live, need, webhook} from "../rig/webhook.mjs";
 
 await ({
@@ -21,20 +21,5 @@ await ({
     need(await until(() => exported().some(it => it.text === "late"), 60000), "the export has not begun");
     const early = new Set(exported().filter(it => it.text?.startsWith("early")).map(it => it.text)).size, gaps = exported().filter(it => it.type === "gap").length;
     verdict(early < 10 && !gaps, `The room keeps ${(await history("lobby")).length} posts. The new archive got ${early} of the 10 earlier ones, and ${gaps} gaps.`);
-  },
-
-  // Ada's link goes silent, as a phone's does in a tunnel, and Bob then posts. In the control she closes it first.
-  async "broken-link-gets-no-push"() {
-    const got = backend();
-    await cluster(3, webhook("missed"));
-    await add("lobby", "ada");
-    const hers = link(9), ada = await live(client("ada", 9));
-    await sleep(3000);
-    CONTROL ? ada.close() : hers.state = "stalled";
-    await sleep(5000);
-    await post("lobby", "hello");
-    const isPushed = await until(() => got.flatMap(it => it.missed ?? []).some(it => it.users.includes("ada")), 80000);
-    need(!ada.of("post").length, "she got the post");
-    verdict(!isPushed, `She never got the post, and the backend was ${isPushed ? "" : "not "}told so within 80 s.`);
   },
 })[process.argv[2]]();

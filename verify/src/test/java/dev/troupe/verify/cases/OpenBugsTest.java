@@ -48,13 +48,6 @@ class OpenBugsTest {
   }
 
   @Test
-  @Cores(2)
-  @KnownBug(value = "W2612", race = true)
-  void aMemberWhoseLinkHasJustBrokenGetsAPush() {
-    assertPasses("open/broken-link-gets-no-push");
-  }
-
-  @Test
   @Cores(4)
   @KnownBug(value = "T2597", race = true)
   void oneRoomsKeysRefuseNoOtherRoomsPosts() {

@@ -32,11 +32,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the members who were offline for each post of an export, and so for none on a post's path.
  *
- * <p>Invariant: a member is left out only if it had a session after the post was stored, or is not
- * owed the post. So one who has come back meanwhile is left out, and one in doubt is told of.
+ * <p>Invariant: a member is left out only if a client of its has answered after the post was
+ * stored, or if it is not owed the post. So one who has come back meanwhile is left out, and one in
+ * doubt is told of.
  *
  * <p>A list may lack members while one of its homes is away. Those that it has are told of at once,
- * and the posts are not {@linkplain #whenSafe safe} before the rest have been.
+ * and the posts are not {@linkplain #whenSafe safe} before the rest have been. The same goes for
+ * members who have a session, but whose clients stay {@link Unanswered silent}.
  */
 public final class Absences implements Exporter<Post> {
   private static final Logger LOG = LoggerFactory.getLogger(Absences.class);
@@ -74,6 +76,7 @@ public final class Absences implements Exporter<Post> {
   private final Lock lock = new ReentrantLock();
 
   private final Map<String, Doubt> doubts = new ConcurrentHashMap<>();
+  private final Unanswered unanswered = new Unanswered();
   private long bytesInDoubt;
 
   /** Those of the posts in doubt. */
@@ -92,6 +95,7 @@ public final class Absences implements Exporter<Post> {
     node.<Look>spawn(
             (self, look) -> {
               settleWhatIsComplete();
+              tellOfTheSilent();
               self.sendAfter(BETWEEN_LOOKS, look);
             })
         .send(new Look());
@@ -120,8 +124,11 @@ public final class Absences implements Exporter<Post> {
         throw new StateUnavailableException(
             "The lists of the members of %s may be incomplete".formatted(rolls.keySet()));
       }
-      tell(byRoom, members, originals);
+      if (unanswered.bytes() > MOST_BYTES_IN_DOUBT) {
+        throw new StateUnavailableException("Too many posts wait for their members to answer");
+      }
       earlier = originals.ofEarlierBatches();
+      tell(byRoom, members, originals);
       rolls.forEach(
           (room, roll) -> doubt(room, byRoom.getOrDefault(room, List.of()), roll.users()));
     } finally {
@@ -131,17 +138,23 @@ public final class Absences implements Exporter<Post> {
 
   @Override
   public CompletableFuture<?> whenSafe(String room) {
-    return doubts.get(room) instanceof Doubt doubt
-        ? doubt.settled
-        : CompletableFuture.completedFuture(room);
+    // A doubt is settled only once its members have been called, which may add a batch.
+    return (doubts.get(room) instanceof Doubt doubt
+            ? doubt.settled
+            : CompletableFuture.<Void>completedFuture(null))
+        .thenCompose(
+            _ -> CompletableFuture.allOf(unanswered.of(room).toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private static long bytesOf(List<Event.Published<Post>> posts) {
+    return posts.stream()
+        .mapToLong(it -> BYTES_A_POST + (long) Character.BYTES * it.message().length())
+        .sum();
   }
 
   private void doubt(String room, List<Event.Published<Post>> posts, List<String> told) {
     Doubt doubt = doubts.computeIfAbsent(room, _ -> new Doubt(told));
-    long bytes = doubt.batches == 0 ? (long) BYTES_A_MEMBER * told.size() : 0;
-    for (Event.Published<Post> post : posts) {
-      bytes += BYTES_A_POST + (long) Character.BYTES * post.message().length();
-    }
+    long bytes = bytesOf(posts) + (doubt.batches == 0 ? (long) BYTES_A_MEMBER * told.size() : 0);
     doubt.told.retainAll(Set.copyOf(told));
     doubt.posts.addAll(posts);
     doubt.bytes += bytes;
@@ -205,7 +218,36 @@ public final class Absences implements Exporter<Post> {
       throws Exception {
     var offline = new HashSet<String>();
     members.values().forEach(offline::addAll);
-    offline.removeAll(witnesses.sessionsOf(offline).get().keySet());
+    long bytes =
+        (long) BYTES_A_MEMBER * members.values().stream().mapToInt(List::size).sum()
+            + byRoom.values().stream().mapToLong(Absences::bytesOf).sum();
+    Witnesses.Roll roll = witnesses.callRoll(offline).get();
+    offline.removeAll(roll.connected());
+    tellOf(offline, byRoom, members, originals);
+    unanswered.add(byRoom, members, roll, bytes);
+  }
+
+  private void tellOfTheSilent() {
+    for (Unanswered.Batch batch : unanswered.due()) {
+      lock.lock();
+      try {
+        tellOf(batch.silent.resultNow(), batch.posts, batch.members, earlier);
+        unanswered.settle(batch);
+      } catch (Exception failure) {
+        LOG.debug("Some members who did not answer cannot be told of yet", failure);
+        return;
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
+  private void tellOf(
+      Set<String> offline,
+      Map<String, List<Event.Published<Post>>> byRoom,
+      Map<String, List<String>> members,
+      Originals<Post> originals)
+      throws Exception {
     Map<String, Map<String, Long>> joins =
         Fanout.readEach(offline, user -> joinsOf(user, byRoom.keySet())).get();
     var calls = new Calls(notifier, originals);

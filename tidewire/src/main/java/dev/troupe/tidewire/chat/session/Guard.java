@@ -8,6 +8,7 @@ import dev.troupe.topics.Lateness;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,15 @@ public final class Guard {
    */
   public @Nullable AtomicInteger edgesOf(Pid<SessionMessage> session) {
     return clients.get(session) instanceof WatchedClient client ? client.edges() : null;
+  }
+
+  /** Says whether the session's client shows that it is there after this call. It may never say. */
+  public CompletableFuture<Boolean> challenge(Pid<SessionMessage> session) {
+    if (!(clients.get(session) instanceof WatchedClient client)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    client.challenge();
+    return client.isConnected();
   }
 
   private void onLook() {
