@@ -107,6 +107,7 @@ public final class Explanations {
     return switch (cause) {
       case MAILBOX_OVERFLOW -> explainsOverflow(seat, time);
       case DISMISSED -> isCutOff(seat.node(), time);
+      case SENT_AWAY -> explains(entry, seat, time, Cause.TIMEOUT);
       case PLANNED_CRASH -> isCrashing(time, seat);
       case NO_CONNECTION, NAME_LOST, MOVED -> isDisrupted(entry, seat, time, cause);
       case NONE, NO_PROCESS, TIMEOUT ->

@@ -2,6 +2,7 @@ package dev.troupe.tidewire.audit;
 
 import dev.troupe.tidewire.audit.Traces.Kind;
 import dev.troupe.tidewire.ledger.Entry.StoredPost;
+import dev.troupe.tidewire.witness.Witness;
 import dev.troupe.tidewire.workload.Event;
 import dev.troupe.tidewire.workload.Hosting;
 import java.util.Optional;
@@ -22,7 +23,8 @@ record MissingEntries(Hosting hosting, Circumstances circumstances, Set<Integer>
     int moves = hosting.moves().size();
     boolean isUnchecked = isIncomplete(hosting.host(post.user(), moves));
     for (int move = 0; move < moves; move++) {
-      if (!hosting.displaces(post.user(), move)) {
+      if (!hosting.displaces(post.user(), move)
+          && !hosting.moves().get(move).fault().nodes().contains(Witness.nodeOf(post.tag()))) {
         continue;
       }
       if (hosting.moves().get(move).fault() instanceof Event.Kill kill) {

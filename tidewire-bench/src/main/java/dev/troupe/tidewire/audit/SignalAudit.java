@@ -67,7 +67,8 @@ final class SignalAudit {
           timeSignal(stretch, nextLive(timeline, i));
         }
       } else if (stretch.ended() == Cause.DISPLACED) {
-        nextLive(timeline, i).ifPresent(back -> timeReturn(stretch, back));
+        int node = timeline.get(Math.max(0, i - 1)).seat().node();
+        nextLive(timeline, i).ifPresent(back -> timeReturn(stretch, node, back));
       } else if (stretch.ended() == Cause.FINISHED && !stretch.isLive()) {
         findings.violation("A room was still not live for a client when the run ended", stretch);
       }
@@ -192,10 +193,11 @@ final class SignalAudit {
     back.ifPresent(time -> findings.atLeast(fault, Timing.RECOVERY, time - fault.at()));
   }
 
-  private void timeReturn(Stretch displaced, double back) {
+  /** The client was last seen on {@code node}, which may not be the one that was planned for it. */
+  private void timeReturn(Stretch displaced, int node, double back) {
     for (int move = hosting.movesBy(displaced.to() / 1e6 + skew) - 1; move >= 0; move--) {
-      if (hosting.displaces(displaced.user(), move)) {
-        Fault fault = hosting.moves().get(move).fault();
+      Fault fault = hosting.moves().get(move).fault();
+      if (hosting.displaces(displaced.user(), move) || fault.nodes().contains(node)) {
         findings.atLeast(fault, Timing.SESSIONS_BACK, back - fault.at());
         if (fault instanceof Event.Kill
             && takesAllMembers.computeIfAbsent(

@@ -26,6 +26,8 @@ public enum Cause {
   MOVED,
   /** The client's node sent it away, though no event had planned that. */
   DISMISSED,
+  /** The client's node was cut off or behind, and told it to try another. */
+  SENT_AWAY,
   TIMEOUT,
   MAILBOX_OVERFLOW,
   /** A crash event made the process throw. */

@@ -21,6 +21,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Takes in the clients that one kill or drain sends to this node. Those of a drained node come one
@@ -97,14 +99,34 @@ final class Arrival {
         }
       }
       isLast |= sources.stream().allMatch(SavedClients::hasEnded);
-      for (int user : isLast ? users : new int[0]) {
-        for (int device = 0; device < stage.world().sessions(user); device++) {
-          if (!arrived.contains(Popularity.session(user, device))) {
-            come.accept(takeIn(user, device));
+      if (isLast) {
+        for (long client : clientsOf(users).filter(this::isDisplaced).toArray()) {
+          if (!arrived.contains(client)) {
+            come.accept(takeIn(Popularity.user(client), Popularity.device(client)));
           }
         }
       }
     }
+  }
+
+  /** Those of the users that this node is to host, and those that may have been on a trip. */
+  private LongStream clientsOf(int[] users) {
+    LongStream planned =
+        IntStream.of(users)
+            .boxed()
+            .flatMapToLong(
+                user ->
+                    IntStream.range(0, stage.world().sessions(user))
+                        .mapToLong(device -> Popularity.session(user, device)));
+    return LongStream.concat(planned, crowd.whereabouts().travellers());
+  }
+
+  private boolean isDisplaced(long client) {
+    int user = Popularity.user(client);
+    int device = Popularity.device(client);
+    return crowd.whereabouts().movesBefore(user, device) <= move
+        && fault.nodes().contains(crowd.whereabouts().nodeOf(user, device, move))
+        && hosting.host(user, move + 1) == stage.index();
   }
 
   private double deadline() {
@@ -134,10 +156,10 @@ final class Arrival {
   private Optional<SavedClients.Saved> find(int user, int device, Set<Draft> posts)
       throws IOException {
     boolean isLatest = true;
-    for (int earlier = move; earlier >= 0; earlier--) {
-      if (hosting.displaces(user, earlier)) {
-        var route =
-            new Route(earlier, hosting.host(user, earlier), hosting.host(user, earlier + 1));
+    for (int earlier = move; earlier >= crowd.whereabouts().movesBefore(user, device); earlier--) {
+      int from = crowd.whereabouts().nodeOf(user, device, earlier);
+      if (hosting.moves().get(earlier).fault().nodes().contains(from)) {
+        var route = new Route(earlier, from, hosting.host(user, earlier + 1));
         if (earlier < move && !logs.containsKey(route)) {
           log(route).readOn();
         }

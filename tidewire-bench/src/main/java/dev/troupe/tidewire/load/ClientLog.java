@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file that is appended to through shared memory. That takes no system call, so it can be done
@@ -28,6 +29,7 @@ final class ClientLog {
   private final AtomicBoolean isAppending = new AtomicBoolean();
   private MappedByteBuffer window;
   private volatile long length;
+  private volatile @Nullable Thread waiter;
 
   /** Starts a new one. It is never closed: its node ends soon afterwards. */
   ClientLog(Path path) throws IOException {
@@ -62,6 +64,18 @@ final class ClientLog {
     return length;
   }
 
+  /** For one thread. */
+  void awaitMoreThan(long bytes) throws InterruptedException {
+    waiter = Thread.currentThread();
+    while (length <= bytes) {
+      LockSupport.park(this);
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+    }
+    waiter = null;
+  }
+
   /**
    * Appends up to a megabyte. A reader sees all of it or none.
    *
@@ -81,6 +95,7 @@ final class ClientLog {
     } finally {
       isAppending.set(false);
     }
+    LockSupport.unpark(waiter);
   }
 
   private void write(ByteBuffer bytes) {

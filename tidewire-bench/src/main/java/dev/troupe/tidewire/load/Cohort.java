@@ -80,12 +80,12 @@ final class Cohort {
   /** A client tries until the run ends. The audit counts those that never got in. */
   private CompletableFuture<?> join(Posters hot, int membership) {
     int room = hot.share().room(membership);
-    Recorder member = crowd.sessionOf(hot.share().user(membership), ThreadLocalRandom.current());
+    int user = hot.share().user(membership);
+    int device = crowd.drawDevice(user, ThreadLocalRandom.current());
     CompletableFuture<Answer> answered =
-        member == null || member.knows(room)
-            ? CompletableFuture.completedFuture(
-                member == null ? Answer.UNAVAILABLE : Answer.ACCEPTED)
-            : crowd.requests().change(member, room, true);
+        crowd.wayTo(user, device) instanceof Trips way
+            ? way.join(user, device, room)
+            : crowd.requests().joinUnlessIn(crowd.client(user, device), room);
     return answered.thenAccept(
         answer -> {
           if (answer == Answer.ACCEPTED) {

@@ -99,9 +99,9 @@ final class Courier {
       out.flush();
       long offset = in.readLong();
       sent.put(route, offset);
-      for (boolean isDue = log.length() - offset >= Route.CHUNK_BYTES; !isDue; ) {
+      log.awaitMoreThan(offset);
+      if (log.length() - offset < Route.CHUNK_BYTES) {
         Thread.sleep(POLL);
-        isDue = offset < log.length();
       }
       ByteBuffer lines = ClientLog.read(route.file(stage), offset, Route.CHUNK_BYTES);
       out.writeLong(offset);

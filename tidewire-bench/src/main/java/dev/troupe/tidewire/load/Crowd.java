@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,8 +39,6 @@ final class Crowd {
 
   private static final Duration CLOSE_EVERY = Duration.ofMillis(10);
 
-  private static final long KNOCK_AFTER_MILLIS = 1000;
-
   private record Lingering(Recorder recorder, long untilNanos) {}
 
   private final Stage stage;
@@ -48,6 +47,7 @@ final class Crowd {
   private final Requests requests;
   private final OpenPosts posts;
   private final PresenceProbe presenceProbe = new PresenceProbe(this);
+  private final Whereabouts whereabouts;
 
   /** By a user's first node, and then by its place there. Most rows are never needed. */
   private final AtomicReferenceArray<Recorder[][]> clients;
@@ -56,12 +56,17 @@ final class Crowd {
   private final IntArrayList users = new IntArrayList();
   private final AtomicInteger size = new AtomicInteger();
   private volatile @Nullable Departure departure;
+
+  /** Null during the set-up, and for clients with sockets, which need not leave their process. */
+  private volatile @Nullable Trips trips;
+
   private volatile boolean over;
 
   Crowd(Stage stage, SlowReceivers slowReceivers) {
     this.stage = stage;
     this.world = stage.world();
     this.slowReceivers = slowReceivers;
+    this.whereabouts = new Whereabouts(stage);
     this.requests = new Requests(stage);
     this.posts = new OpenPosts(this);
     this.clients = new AtomicReferenceArray<>(stage.workload().nodes());
@@ -87,6 +92,20 @@ final class Crowd {
     return presenceProbe;
   }
 
+  Whereabouts whereabouts() {
+    return whereabouts;
+  }
+
+  /** From now on clients heed their node's refusals, and go to other nodes in this way. */
+  void travelBy(Trips trips) {
+    this.trips = trips;
+  }
+
+  /** Null unless this client is on another node, and can be reached there. */
+  @Nullable Trips wayTo(int user, int device) {
+    return whereabouts.isAway(user, device) && client(user, device) == null ? trips : null;
+  }
+
   boolean isOver() {
     return over;
   }
@@ -108,14 +127,15 @@ final class Crowd {
   void add(Recorder recorder, List<Draft> brought) {
     put(recorder);
     size.incrementAndGet();
-    brought.forEach(posts::resume); // Before it is enrolled, which says that all of it is saved.
+    // Before it is enrolled, which says that all of it is saved.
+    brought.forEach(post -> posts.resume(post, OpenPosts.OF_THE_DISPLACED));
     Departure leaving = departure;
     if (leaving != null) {
       leaving.enrol(recorder);
     }
   }
 
-  /** Starts a client's session, which signs in by itself. */
+  /** Starts a client's session, which signs in by itself, unless the node refuses it. */
   CompletableFuture<?> connect(Recorder recorder) {
     synchronized (recorder) {
       if (recorder.isRetired()) {
@@ -123,7 +143,21 @@ final class Crowd {
       }
       recorder.signingIn();
     }
+    if (trips != null && !stage.chat().takesClients()) {
+      tryElsewhereLater(recorder);
+      return CompletableFuture.completedFuture(null);
+    }
     return recorder.open();
+  }
+
+  /** The same, and a session that cannot start is tried again later. */
+  void connectOrRetry(Recorder recorder) {
+    connect(recorder)
+        .exceptionally(
+            failure -> {
+              recorder.onFailure(reason(failure), false);
+              return null;
+            });
   }
 
   /** One client, unless it has not come yet or has gone. */
@@ -187,21 +221,21 @@ final class Crowd {
   }
 
   private void replace(Recorder old, Runnable closeOld) {
-    Recorder successor;
+    if (succeed(old) instanceof Recorder successor) {
+      closeOld.run();
+      connectOrRetry(successor);
+    }
+  }
+
+  private @Nullable Recorder succeed(Recorder old) {
     synchronized (old) {
       if (old.isRetired() || over) {
-        return;
+        return null;
       }
-      successor = old.succeed();
+      Recorder successor = old.succeed();
       put(successor);
+      return successor;
     }
-    closeOld.run();
-    connect(successor)
-        .exceptionally(
-            failure -> {
-              successor.onFailure(reason(failure), false);
-              return null;
-            });
   }
 
   /** As a real client would, one whose session was given up connects again after a while. */
@@ -242,35 +276,52 @@ final class Crowd {
     leaving.enrolledAll();
   }
 
-  /** Sends a client to its next node. Without one it waits for this node, which is a signal. */
+  /** Sends a client to the node that the workload has for it. Without one, this is a signal. */
   void onDismissed(Recorder recorder) {
-    Departure leaving = departure;
-    if (leaving == null) {
-      recorder.ifRecording(() -> recorder.interrupted(Cause.DISMISSED));
-      recorder.close();
-      returnWhenWelcome(recorder);
-      return;
-    }
-    synchronized (recorder) {
-      if (!recorder.isRetired()) {
-        leaving.departed(recorder);
-        recorder.depart();
-        size.decrementAndGet();
-        recorder.close();
-      }
+    if (departure instanceof Departure leaving) {
+      handOver(recorder, leaving::departed);
+    } else {
+      onSentAway(recorder, Cause.DISMISSED);
     }
   }
 
-  private void returnWhenWelcome(Recorder recorder) {
+  /** The client closes, and its next sign-in is timed from now. */
+  void onSentAway(Recorder recorder, Cause cause) {
+    recorder.ifRecording(() -> recorder.interrupted(cause));
+    if (succeed(recorder) instanceof Recorder successor) {
+      recorder.close();
+      tryElsewhereLater(successor);
+    }
+  }
+
+  private void tryElsewhereLater(Recorder client) {
     later(
-        KNOCK_AFTER_MILLIS,
-        () -> {
-          if (stage.chat().takesClients()) {
-            drop(recorder);
-          } else {
-            returnWhenWelcome(recorder);
-          }
-        });
+        whereabouts.backoffMillis(client.userNumber(), client.device()),
+        () -> tryElsewhere(client));
+  }
+
+  /** A node that is about to go has but one way out, or a client could come back twice. */
+  private void tryElsewhere(Recorder client) {
+    if (departure instanceof Departure leaving) {
+      handOver(client, leaving::departed);
+    } else if (trips instanceof Trips way
+        && whereabouts.next(client.userNumber(), client.device(), stage.index()).orElse(null)
+            instanceof Whereabouts.Trip trip) {
+      handOver(client, _ -> way.send(client, trip));
+    } else {
+      connectOrRetry(client);
+    }
+  }
+
+  private void handOver(Recorder client, Consumer<Recorder> send) {
+    synchronized (client) {
+      if (!client.isRetired()) {
+        send.accept(client);
+        client.depart();
+        size.decrementAndGet();
+        client.close();
+      }
+    }
   }
 
   boolean isEmpty() {

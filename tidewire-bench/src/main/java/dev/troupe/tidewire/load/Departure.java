@@ -1,6 +1,5 @@
 package dev.troupe.tidewire.load;
 
-import dev.troupe.tidewire.chat.Cursor;
 import dev.troupe.tidewire.ledger.Entry;
 import dev.troupe.tidewire.load.Route.Line;
 import dev.troupe.tidewire.witness.Backup;
@@ -13,7 +12,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -46,7 +44,7 @@ final class Departure implements Backup {
     this.hosting = hosting;
     this.move = move;
     List<Integer> survivors = hosting.moves().get(move).survivors();
-    for (int heir : survivors.isEmpty() ? List.of(stage.index()) : survivors) {
+    for (int heir : survivors.isEmpty() ? hosting.moves().get(move).fault().nodes() : survivors) {
       Route route = new Route(move, stage.index(), heir);
       ClientLog log = new ClientLog(route.file(stage));
       exits.put(heir, new Exit(route, log));
@@ -61,34 +59,26 @@ final class Departure implements Backup {
   void enrol(Recorder client) {
     synchronized (client) {
       client.backUp();
-      Cursor cursor = client.cursor().orElse(null);
-      long era = cursor == null ? 0 : cursor.era();
-      long through = cursor == null ? -1 : cursor.through();
-      append(Line.CLIENT, client.userNumber(), client.device(), era, through, 0, 0);
+      append(Lines.idOf(client), new Lines().client(client));
     }
   }
 
   @Override
   public void save(Tally client, long[] slots, int at) {
-    int user = client.userNumber();
-    append(
-        Line.SLOT, user, client.device(), slots[at], slots[at + 1], slots[at + 2], slots[at + 3]);
+    var lines = new Lines();
+    lines.save(client, slots, at);
+    append(Lines.idOf(client), lines);
   }
 
   @Override
   public void remove(Tally client, int room, @Nullable Position last) {
-    Position at = last == null ? new Position(0, 0) : last;
-    append(Line.LEFT, client.userNumber(), client.device(), room, at.epoch(), at.offset(), 0);
+    var lines = new Lines();
+    lines.remove(client, room, last);
+    append(Lines.idOf(client), lines);
   }
 
   void opened(Draft post) {
-    long client = Popularity.session(post.user(), post.device());
-    ByteBuffer lines = ByteBuffer.allocate(2 * Line.BYTES);
-    if (post.after() instanceof Position after) {
-      put(lines, Line.AFTER, client, after.epoch(), after.offset(), 0, 0);
-    }
-    put(lines, Line.POST, client, post.tag(), post.room(), post.due(), post.textSeed());
-    append(client, lines);
+    append(Popularity.session(post.user(), post.device()), new Lines().post(post));
   }
 
   /** The ledger comes first: a kill in between makes one more retry, and loses nothing. */
@@ -122,30 +112,23 @@ final class Departure implements Backup {
 
   private void appendToAll(Line kind) {
     for (Exit exit : exits.values()) {
-      exit.log.append(
-          ByteBuffer.allocate(Line.BYTES).putLong(0, (long) kind.ordinal() << Line.KIND_SHIFT));
+      exit.log.append(new Lines().add(kind, 0, 0, 0, 0, 0).bytes());
     }
   }
 
   private void append(Line kind, int user, int device, long a, long b, long c, long d) {
     long client = Popularity.session(user, device);
-    append(client, put(ByteBuffer.allocate(Line.BYTES), kind, client, a, b, c, d));
+    append(client, new Lines().add(kind, client, a, b, c, d));
   }
 
-  private void append(long client, ByteBuffer lines) {
+  private void append(long client, Lines lines) {
     int user = Popularity.user(client);
     LongSet gone = departedBeside(user);
     synchronized (gone) {
       if (!gone.contains(client)) {
-        exits.get(hosting.host(user, move + 1)).log.append(lines.flip());
+        exits.get(hosting.host(user, move + 1)).log.append(lines.bytes());
       }
     }
-  }
-
-  private static ByteBuffer put(
-      ByteBuffer lines, Line kind, long client, long a, long b, long c, long d) {
-    lines.putLong((long) kind.ordinal() << Line.KIND_SHIFT | client);
-    return lines.putLong(a).putLong(b).putLong(c).putLong(d);
   }
 
   private LongSet departedBeside(int user) {

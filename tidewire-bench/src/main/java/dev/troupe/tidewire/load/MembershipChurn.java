@@ -8,9 +8,11 @@ import java.util.random.RandomGenerator;
 /**
  * Random members leave their rooms, and join them again about two seconds later. So sizes and rates
  * stay those of the workload however long it runs, and at the end some are out for the audit to
- * see.
+ * see. Users who have gone to other nodes stay in or out, and those who are here keep up the rate.
  */
 final class MembershipChurn {
+  private static final int DRAWS = 32;
+
   private final Crowd crowd;
   private final Posters posters;
   private final RandomGenerator random;
@@ -28,14 +30,24 @@ final class MembershipChurn {
 
   /** One join or one leave. */
   void step() {
+    while (away.peek() instanceof Integer next && hasGone(next)) {
+      away.remove();
+    }
     if (away.size() > pool) {
       change(away.remove(), true);
     } else if (posters.share().size() > 0) {
       int membership = random.nextInt(posters.share().size());
+      for (int draw = 1; draw < DRAWS && hasGone(membership); draw++) {
+        membership = random.nextInt(posters.share().size());
+      }
       if (!posters.isOut(membership)) {
         change(membership, false);
       }
     }
+  }
+
+  private boolean hasGone(int membership) {
+    return crowd.wayTo(posters.share().user(membership), 0) != null;
   }
 
   private void change(int membership, boolean join) {

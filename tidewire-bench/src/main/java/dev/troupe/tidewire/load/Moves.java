@@ -5,17 +5,19 @@ import dev.troupe.tidewire.workload.Event;
 import dev.troupe.tidewire.workload.Event.Fault;
 import dev.troupe.tidewire.workload.Hosting;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** This node's part in the kills and drains of a run: clients come from others, and leave it. */
+/** This node's part in a run's kills, drains and trips: clients come from others, and leave it. */
 final class Moves {
   private static final Logger LOG = LoggerFactory.getLogger(Moves.class);
 
@@ -38,6 +40,8 @@ final class Moves {
   private final boolean sharesFolder;
   private final Courier courier;
   private final Crew background = new Crew();
+  private final Map<Route, ClientLog> tripLogs = new ConcurrentHashMap<>();
+  private final long startedAt;
 
   /** The moves that bring clients to this start of the node are those from first up to own. */
   private final int first;
@@ -54,6 +58,7 @@ final class Moves {
     this.hosting = new Hosting(stage.world());
     this.sharesFolder = plan.oneClock();
     this.courier = new Courier(stage, plan.addresses());
+    startedAt = Math.round(now * 1e6);
     int past = hosting.movesBy(now);
     first = IntStream.range(0, past).filter(this::stopsThisNode).max().orElse(0);
     int all = hosting.moves().size();
@@ -79,8 +84,13 @@ final class Moves {
 
   /** Starts what runs for as long as the node does. */
   void start() {
-    if (!sharesFolder && first < own) {
+    var trips = new Trips(crowd, hosting, this::tripsTo, startedAt);
+    crowd.travelBy(trips);
+    background.start("taking in trips", trips::receive);
+    if (!sharesFolder) {
       background.start("receiving clients", courier::receive);
+      // Finding a node's port takes the cluster, which may be in trouble when a client must go.
+      IntStream.range(0, stage.workload().nodes()).forEach(this::tripsTo);
     }
     if (ownMoves().findFirst().orElse(null) instanceof Event.Degrade degrade) {
       background.start("leaving clients", () -> leaveSickNode(degrade));
@@ -92,6 +102,22 @@ final class Moves {
             prepare(halfwayTo(kill));
           });
     }
+  }
+
+  private ClientLog tripsTo(int node) {
+    return tripLogs.computeIfAbsent(
+        Route.ofTrips(own, stage.index(), node),
+        route -> {
+          try {
+            var log = new ClientLog(route.file(stage));
+            if (!sharesFolder && node != stage.index()) {
+              background.start("sending trips", () -> courier.send(route, log));
+            }
+            return log;
+          } catch (IOException failure) {
+            throw new UncheckedIOException("Cannot send clients to node " + node, failure);
+          }
+        });
   }
 
   /** The kill or the drain that ends this start of the node. */

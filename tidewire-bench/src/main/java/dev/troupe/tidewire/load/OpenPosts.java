@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * session its client has by then, until 10 s after it was due. Then it is entered in the ledger.
  */
 final class OpenPosts {
+  /** A post that a client brings from a node that is gone may have taken effect. */
+  static final Setback OF_THE_DISPLACED = new Setback(true, true, Answer.NONE, Cause.NONE);
+
   private static final long RETRY_FOR = 10_000_000;
 
   /** A session answers within 3 s, unless it has died or is stuck. */
@@ -119,9 +122,8 @@ final class OpenPosts {
   }
 
   /** Goes on with a post that a client has brought from another node. */
-  void resume(Draft draft) {
-    open(
-        new OpenPost(draft, null, new Setback(true, true, Answer.NONE, Cause.NONE), stage.index()));
+  void resume(Draft draft, Setback setback) {
+    open(new OpenPost(draft, null, setback, stage.index()));
   }
 
   /** Returns false if the answer is not to an open post. */
@@ -226,13 +228,19 @@ final class OpenPosts {
     Draft draft = post.draft;
     // A post that waits for its client's session reaches no door, and must not count as admitted.
     // One that the door has just refused had a session, and is spared the cache misses of a look.
-    boolean asksFirst = post.lastAnswer == Answer.OVERLOADED;
+    boolean asksFirst =
+        post.lastAnswer == Answer.OVERLOADED && crowd.wayTo(draft.user(), draft.device()) == null;
     if (post.concluded || (asksFirst && isRefusedAtTheDoor(post))) {
       return null;
     }
     Recorder client = crowd.client(draft.user(), draft.device());
     if (client == null) {
-      conclude(post, null);
+      if (crowd.wayTo(draft.user(), draft.device()) instanceof Trips way) {
+        way.follow(draft, post.setback);
+        unlist(post);
+      } else {
+        retryLater(post, 0); // It may be ahead of its client.
+      }
       return null;
     }
     post.node = client.node();
@@ -306,7 +314,7 @@ final class OpenPosts {
       if (post.sentTo == null) {
         return;
       }
-      if (!post.sentTo.isOpen()) {
+      if (!post.sentTo.isOpen() || crowd.wayTo(post.draft.user(), post.draft.device()) != null) {
         delay(post, true);
         retryLater(post, 0);
       } else if (stage.clock().micros() - post.sentAt > ANSWER_WITHIN) {

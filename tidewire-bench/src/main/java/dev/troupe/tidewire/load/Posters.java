@@ -69,9 +69,14 @@ final class Posters {
           membership = share.drawPoster(random);
           device = crowd.drawDevice(share.user(membership), random);
         }
-        Recorder poster = crowd.client(share.user(membership), device);
-        if (poster != null && !isOut(membership)) {
+        if (isOut(membership)) {
+          continue;
+        }
+        int user = share.user(membership);
+        if (crowd.client(user, device) instanceof Recorder poster) {
           crowd.posts().post(poster, share.room(membership), Math.round(due * 1e6), text, textSeed);
+        } else if (crowd.wayTo(user, device) instanceof Trips way) {
+          way.say(user, device, share.room(membership), textSeed);
         }
       }
     }

@@ -12,6 +12,9 @@ final class Recording {
   static final Duration SETTLE_PATIENCE = Duration.ofSeconds(30);
   static final Duration TO_PASS_A_BARRIER = SETTLE_PATIENCE.plusSeconds(1);
 
+  /** A client or a post may have been on its way here. A sign-in may take no longer. */
+  private static final Duration FOR_LATECOMERS = Duration.ofSeconds(5);
+
   private static final Duration LAST_TURNS = Duration.ofMillis(200);
 
   /** Within this time a fault has been signalled, and a request answered if it ever will be. */
@@ -48,9 +51,12 @@ final class Recording {
     for (Event.Fault fault : workload.events(Event.Fault.class)) {
       stage.clock().sleepUntil(fault.until() + AFTERMATH);
     }
-    RunClock.await(this::isSettled, SETTLE_PATIENCE);
+    boolean hasSettled = RunClock.await(this::isSettled, SETTLE_PATIENCE);
     // Another node may still have been posting, and none may go while another is still watching.
     barrier.tryPass("settled");
+    if (hasSettled && !crowd.whereabouts().isEmpty()) {
+      RunClock.await(this::isSettled, FOR_LATECOMERS);
+    }
     RunClock.await(sampler::isQuiet, SETTLE_PATIENCE);
     stage.crew().finish();
     List<String> violations = violations(others);

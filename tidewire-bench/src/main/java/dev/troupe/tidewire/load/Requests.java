@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Joins, leaves and asks for members, and enters each in the ledger with its answer. */
 final class Requests {
@@ -63,6 +64,15 @@ final class Requests {
               result.complete(answer);
             });
     return result.completeOnTimeout(Answer.NONE, TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  CompletableFuture<Answer> joinUnlessIn(@Nullable Recorder client, int room) {
+    if (client == null || !client.hasSignedIn()) {
+      return CompletableFuture.completedFuture(Answer.UNAVAILABLE);
+    }
+    return client.knows(room)
+        ? CompletableFuture.completedFuture(Answer.ACCEPTED)
+        : change(client, room, true);
   }
 
   void listMembers(Recorder member, int room) {

@@ -29,7 +29,23 @@ record Route(int move, int from, int to) {
     /** Each client that is on the node has been saved, and each that comes will be at once. */
     ALL_SAVED,
     /** No client is left. */
-    END;
+    END,
+    /** The lines up to the next such one were written at that time. Only {@link Trips} have it. */
+    SENT,
+    /** It has made a {@link Whereabouts.Trip}. */
+    WENT,
+    /** Its trip ends here; see {@link Recorder#packInto}. */
+    CAME,
+    /** The post in the line before has followed it: the tag, and its setback in three numbers. */
+    GO_ON,
+    /**
+     * It is to make a post: the room, the seed of the text, and how often this may be passed on.
+     */
+    SAY,
+    /** It is to join a room: the room, the node that asks, and the request's number. */
+    JOIN,
+    /** The request with that number has this answer. */
+    JOINED;
 
     static final int BYTES = 5 * Long.BYTES;
 
@@ -39,6 +55,11 @@ record Route(int move, int from, int to) {
 
   /** The most that is read or sent at once: whole lines, and about 256 KiB. */
   static final int CHUNK_BYTES = Line.BYTES * 6500;
+
+  /** For the {@link Trips} from that start of a node which the move numbered {@code end} ends. */
+  static Route ofTrips(int end, int from, int to) {
+    return new Route(~end, from, to);
+  }
 
   /** Its log. The name has the start of the run in it, so that an old one is never read. */
   Path file(Stage stage) {

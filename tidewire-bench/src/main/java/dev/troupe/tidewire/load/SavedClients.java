@@ -42,6 +42,12 @@ final class SavedClients {
     boolean whole;
   }
 
+  /** Is given the lines that only {@link Trips} have. */
+  interface Listener {
+    void onLine(Line kind, long client, long[] numbers);
+  }
+
+  private final Listener listener;
   private final Path file;
   private final long faultAt;
   private final Long2ObjectMap<Saved> clients = new Long2ObjectOpenHashMap<>();
@@ -52,6 +58,11 @@ final class SavedClients {
 
   /** For the log in {@code file}, of a node that was killed or drained at {@code faultAt}. */
   SavedClients(Path file, long faultAt) {
+    this(file, faultAt, (_, _, _) -> {});
+  }
+
+  SavedClients(Path file, long faultAt, Listener listener) {
+    this.listener = listener;
     this.file = file;
     this.faultAt = faultAt;
   }
@@ -117,6 +128,7 @@ final class SavedClients {
       }
       case ALL_SAVED -> hasAll = true;
       case END -> ended = true;
+      case SENT, WENT, CAME, GO_ON, SAY, JOIN, JOINED -> listener.onLine(kind, client, numbers);
     }
   }
 

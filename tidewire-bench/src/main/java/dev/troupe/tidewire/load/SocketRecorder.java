@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A recorder behind a real WebSocket. It connects to the node that {@link Hosting} names at that
- * moment. When the connection ends, its successor signs in with its positions.
+ * A recorder behind a real WebSocket. It connects to the node that the {@link Whereabouts} name at
+ * that moment. When the connection ends, its successor signs in with its positions.
  *
  * <p>A close counts as a signal, which the audit demands a reason for, unless the workload has
  * killed the node, or has drained it and the node said that it is going away.
@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class SocketRecorder extends Recorder implements Link, WebSocket.Listener {
   private static final int GOING_AWAY = 1001;
   private static final int SESSION_LOST = 1011;
+  private static final int TRY_ELSEWHERE = 1013;
   private static final int TOO_SLOW = 4004;
   private static final int LEAST_BACKOFF_MILLIS = 100;
 
@@ -47,7 +48,7 @@ final class SocketRecorder extends Recorder implements Link, WebSocket.Listener 
     this.crowd = crowd;
     this.access = access;
     moves = access.hosting().movesBy(crowd.stage().clock().seconds());
-    node = access.hosting().host(user, moves);
+    node = crowd.whereabouts().nodeOf(user, device, moves);
     conversation = access.protocol().converse(this);
   }
 
@@ -131,7 +132,9 @@ final class SocketRecorder extends Recorder implements Link, WebSocket.Listener 
     } else if (isAdmitted) {
       ifRecording(() -> interrupted(cause(code)));
     }
-    if (isAdmitted) {
+    if (code == TRY_ELSEWHERE) {
+      tryElsewhereLater();
+    } else if (isAdmitted) {
       crowd.drop(this);
     } else {
       access.failures().increment();
@@ -139,6 +142,19 @@ final class SocketRecorder extends Recorder implements Link, WebSocket.Listener 
           ThreadLocalRandom.current().nextInt(LEAST_BACKOFF_MILLIS, 2 * LEAST_BACKOFF_MILLIS);
       crowd.later(millis, () -> crowd.drop(this));
     }
+  }
+
+  private void tryElsewhereLater() {
+    Whereabouts whereabouts = crowd.whereabouts();
+    ifRecording(this::signingIn);
+    crowd.later(
+        whereabouts.backoffMillis(userNumber(), device()),
+        () -> {
+          whereabouts
+              .next(userNumber(), device(), node)
+              .ifPresent(trip -> whereabouts.note(Lines.idOf(this), trip));
+          crowd.drop(this);
+        });
   }
 
   /** Whether the workload has killed its node since it connected. */
@@ -164,6 +180,7 @@ final class SocketRecorder extends Recorder implements Link, WebSocket.Listener 
   private static Cause cause(int code) {
     return switch (code) {
       case SESSION_LOST -> Cause.NO_PROCESS;
+      case TRY_ELSEWHERE -> Cause.SENT_AWAY;
       case TOO_SLOW -> Cause.MAILBOX_OVERFLOW;
       default -> Causes.unexpected("the close code " + code);
     };

@@ -256,11 +256,35 @@ public class Tally {
   /** Tells the {@link Backup} all of the client's state. */
   public final synchronized void backUp() {
     if (witness.backup() instanceof Backup backup) {
-      leftAt.forEach((room, last) -> backup.remove(this, room, last));
+      backUpTo(backup);
     }
+  }
+
+  /** The same for any backup. */
+  public final synchronized void backUpTo(Backup backup) {
+    leftAt.forEach((room, last) -> backup.remove(this, room, last));
     for (int slot = 0; slot < slots.length; slot += WIDTH) {
-      backUp(slot);
+      backup.save(this, slots, slot);
     }
+  }
+
+  /** When the present sign-in was first tried. */
+  public final long signingInSince() {
+    return signingInSince;
+  }
+
+  /** Whether it has lost its positions, and has not signed in since. */
+  public final synchronized boolean isForgetful() {
+    return forgetful;
+  }
+
+  /** Goes on with the slots of a client that has been trying other nodes since that time. */
+  public final synchronized void goOnSigningIn(
+      long[] saved, Map<Integer, Position> left, long since) {
+    leftAt = left.isEmpty() ? Map.of() : new HashMap<>(left);
+    slots = saved;
+    signingInSince = since;
+    signingIn();
   }
 
   /** Goes on with the slots that a {@link Backup} has kept of a client that lost its node then. */

@@ -143,6 +143,11 @@ public final class Witness {
     return backup;
   }
 
+  /** The node on which the post with this tag was made. */
+  public static int nodeOf(long tag) {
+    return Stamp.node(tag);
+  }
+
   /** When the post with this tag was due. */
   public long due(long tag) {
     return Stamp.sinceStart(tag) - warmup;

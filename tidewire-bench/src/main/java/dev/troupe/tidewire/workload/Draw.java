@@ -23,7 +23,7 @@ public enum Draw {
     return new SplittableRandom(bits(seed, id));
   }
 
-  int below(int bound, long seed, long id) {
+  public int below(int bound, long seed, long id) {
     return (int) Math.unsignedMultiplyHigh(bits(seed, id), bound);
   }
 

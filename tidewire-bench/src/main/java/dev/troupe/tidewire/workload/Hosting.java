@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 
 /**
  * Which node each user's sessions are on. When a node is killed, drained or degraded its clients
- * connect to the survivors, evenly, and stay there.
+ * connect to the survivors, evenly, and stay there unless those send them away.
  */
 public final class Hosting {
   /**
@@ -61,6 +61,18 @@ public final class Hosting {
       }
     }
     return host;
+  }
+
+  /** The nodes that have been given clients by that time, and do not go for so many seconds. */
+  public List<Integer> hosts(double time, double seconds) {
+    int past = movesBy(time);
+    List<Integer> hosts =
+        new ArrayList<>(
+            past == 0
+                ? IntStream.range(0, world.workload().nodes()).boxed().toList()
+                : moves.get(past - 1).survivors());
+    moves.subList(past, movesBy(time + seconds)).forEach(it -> hosts.removeAll(it.fault().nodes()));
+    return hosts;
   }
 
   /** Whether a move takes away the node that a user's clients are on. */
