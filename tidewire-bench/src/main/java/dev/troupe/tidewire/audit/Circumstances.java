@@ -11,10 +11,12 @@ import java.util.Set;
  * @param finished the nodes that ran to the end and closed theirs
  * @param aboveCapacity whether the nodes could not keep up with the rate even in calm
  * @param yieldedAt the second in which a node first handed its rooms over for lack of cores
+ * @param fullSeconds by node, those in which the kernel counted its cores as full
  */
 public record Circumstances(
     long skewMicros,
     Set<Integer> recorded,
     Set<Integer> finished,
     boolean aboveCapacity,
-    Map<Integer, Double> yieldedAt) {}
+    Map<Integer, Double> yieldedAt,
+    Map<Integer, Set<Integer>> fullSeconds) {}

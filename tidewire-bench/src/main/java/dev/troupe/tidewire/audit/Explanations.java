@@ -107,7 +107,7 @@ public final class Explanations {
     return switch (cause) {
       case MAILBOX_OVERFLOW -> explainsOverflow(seat, time);
       case DISMISSED -> isCutOff(seat.node(), time);
-      case SENT_AWAY -> explains(entry, seat, time, Cause.TIMEOUT);
+      case SENT_AWAY -> wasFull(seat.node(), time) || explains(entry, seat, time, Cause.TIMEOUT);
       case PLANNED_CRASH -> isCrashing(time, seat);
       case NO_CONNECTION, NAME_LOST, MOVED -> isDisrupted(entry, seat, time, cause);
       case NONE, NO_PROCESS, TIMEOUT ->
@@ -143,6 +143,13 @@ public final class Explanations {
         || world.workload().events(Fault.class).stream()
             .filter(counts)
             .anyMatch(fault -> isFelt(fault, time));
+  }
+
+  /** Whether a node had reason to send clients away: its cores were full for 3 of the last 5 s. */
+  boolean wasFull(int node, double time) {
+    Set<Integer> full = circumstances.fullSeconds().getOrDefault(node, Set.of());
+    int now = (int) Math.floor(time);
+    return IntStream.rangeClosed(now - 4, now).filter(full::contains).count() >= 3;
   }
 
   /** Whether the rate is above capacity, or an event adds to it. Slowness itself does not count. */

@@ -18,6 +18,8 @@ final class Cores {
   private final Set<String> allowed = new HashSet<>();
   private long ticks;
   private long idleTicks;
+  private long niceTicks;
+  private double niceShare;
 
   Cores() {
     for (String line : lines("/proc/self/status")) {
@@ -35,20 +37,29 @@ final class Cores {
   double busyShare() {
     long all = 0;
     long idle = 0;
+    long nice = 0;
     for (String line : lines("/proc/stat")) {
       if (allowed.contains(line.substring(0, Math.max(0, line.indexOf(' '))))) {
         String[] columns = line.split(" +");
         for (int column = 1; column <= STOLEN && column < columns.length; column++) {
           long count = Long.parseLong(columns[column]);
           all += count;
+          nice += column == NICE ? count : 0;
           idle += column == NICE || column == IDLE || column == WAITING_FOR_DISK ? count : 0;
         }
       }
     }
     double share = all == ticks ? 0 : 1 - (double) (idle - idleTicks) / (all - ticks);
+    niceShare = all == ticks ? 0 : (double) (nice - niceTicks) / (all - ticks);
+    niceTicks = nice;
     ticks = all;
     idleTicks = idle;
     return share;
+  }
+
+  /** The share that the last {@link #busyShare} has left out for its lowered priority. */
+  double niceShare() {
+    return niceShare;
   }
 
   /** A file of the kernel's, which only Linux has. */

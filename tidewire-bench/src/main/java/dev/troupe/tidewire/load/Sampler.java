@@ -100,6 +100,10 @@ final class Sampler {
     if (!latencies.isEmpty() || untimed > 0) {
       lastBusySecond = second;
     }
+    Result.Usage usage = usage();
+    if (node != null && usage.busyShare() + cores.niceShare() >= Result.Usage.SATURATED) {
+      results.accept(new Result.Full(second));
+    }
     results.accept(
         new Result.Sample(
             second,
@@ -111,7 +115,7 @@ final class Sampler {
             witness.drainCrossingHops(),
             posts.drainSetbacks(),
             node == null ? 0 : drainOverflows(),
-            usage(),
+            usage,
             witness.breaks().totals(),
             stateTotals()));
     if (!hasYielded && node != null && meters.get("troupe.yielding").gauge().value() > 0) {

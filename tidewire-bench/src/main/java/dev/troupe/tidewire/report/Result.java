@@ -116,7 +116,10 @@ public sealed interface Result {
    *
    * @param busyShare of its cores' time, whoever used it, unless at a lowered priority
    */
-  record Usage(double cpuSeconds, double busyShare, double residentMb, double heapMb) {}
+  record Usage(double cpuSeconds, double busyShare, double residentMb, double heapMb) {
+    /** From this share on, cores count as full. */
+    public static final double SATURATED = 0.75;
+  }
 
   /** Figures that only the store itself has. No verdict rests on them. */
   record StateTotals(long writesAcknowledged, long writtenBytes, long mergeBytes) {}
@@ -126,6 +129,9 @@ public sealed interface Result {
 
   /** The node has begun to hand its rooms to the others, for lack of cores. */
   record Yielding(double at) implements Result {}
+
+  /** In that second the node's cores were full, at whatever priority. */
+  record Full(int second) implements Result {}
 
   /** A drained node has sent its clients away. These parts of its load had failed. */
   record Stopping(List<String> failures) implements Result {}

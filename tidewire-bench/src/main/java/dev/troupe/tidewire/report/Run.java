@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,9 +30,6 @@ import java.util.stream.Stream;
 /** All that the nodes of a run have written, added up and audited. */
 final class Run {
   static final double CAPACITY_P99_MILLIS = 10;
-
-  /** Cores that are this busy leave too little room for a burst or a collection. */
-  private static final double SATURATED = 0.75;
 
   final List<NodeResults> starts;
   final Workload workload;
@@ -65,7 +63,8 @@ final class Run {
             nodes(ofNodes()),
             nodes(ofNodes().filter(NodeResults::hasFinished)),
             isAboveCapacityInCalm(),
-            yields());
+            yields(),
+            fullSeconds());
     World world = new World(workload);
     explanations = new Explanations(world, circumstances);
     List<Path> ledgers = new ArrayList<>(NodeResults.filesUnder(folders, Result.STORED_SUFFIX));
@@ -79,6 +78,15 @@ final class Run {
       start.all(Result.Yielding.class).forEach(it -> first.merge(start.node(), it.at(), Math::min));
     }
     return first;
+  }
+
+  private Map<Integer, Set<Integer>> fullSeconds() {
+    Map<Integer, Set<Integer>> full = new HashMap<>();
+    for (NodeResults start : ofNodes().toList()) {
+      Set<Integer> own = full.computeIfAbsent(start.node(), _ -> new HashSet<>());
+      start.all(Result.Full.class).forEach(it -> own.add(it.second()));
+    }
+    return full;
   }
 
   /** What the ledgers were not whole enough to show. */
@@ -180,7 +188,7 @@ final class Run {
 
   /** Slow deliveries beside idle cores are a defect or noise, and excuse nothing. */
   private static boolean isStrained(Totals second) {
-    return second.mostBusy() >= SATURATED;
+    return second.mostBusy() >= Result.Usage.SATURATED;
   }
 
   private static Set<Integer> nodes(Stream<NodeResults> starts) {

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +65,19 @@ class FaultCheckTest {
     assertThat(verdict.complaints()).isEmpty();
     Event fault = story.world.workload().events().getFirst();
     assertThat(verdict.findings().timing(fault, Timing.ALL_LIVE)).contains(7.0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 18, true", "1, 18, false", "0, 10, false", "0, 19, false"})
+  void onlyANodeWhoseOwnCoresHaveJustBeenFullMaySendAClientAway(
+      int node, int fullFrom, boolean isExplained) throws IOException {
+    Story story = served("");
+    story.fullSeconds = Map.of(node, Set.of(fullFrom, fullFrom + 1, fullFrom + 2));
+    story.at(20.5);
+    story.client.suspended(0, Cause.SENT_AWAY);
+    story.live();
+
+    assertThat(story.verdict(folder).complaints()).hasSize(isExplained ? 0 : 1);
   }
 
   @Test

@@ -67,6 +67,7 @@ final class Story {
   long skew;
   boolean aboveCapacity;
   Map<Integer, Double> yieldedAt = Map.of();
+  Map<Integer, Set<Integer>> fullSeconds = Map.of();
 
   /** The nodes whose ledgers the audit has. */
   Set<Integer> recorded = Set.of(0, 1, 2);
@@ -276,7 +277,8 @@ final class Story {
     Path file = Files.createTempFile(folder, "story", "");
     writeLedger(file);
     var circumstances =
-        new Circumstances(skew, recorded, world.workload().survivors(), aboveCapacity, yieldedAt);
+        new Circumstances(
+            skew, recorded, world.workload().survivors(), aboveCapacity, yieldedAt, fullSeconds);
     return new Verdict(
         Audit.of(world, circumstances, List.of(file), 50, 100), witness.breaks().totals());
   }

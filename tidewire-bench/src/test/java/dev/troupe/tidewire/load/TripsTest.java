@@ -53,6 +53,9 @@ class TripsTest {
   private final List<Crowd> crowds = new ArrayList<>();
   private final Path folder;
 
+  /** The room's offset before its first post. */
+  private long base;
+
   TripsTest(@TempDir Path folder) {
     this.folder = folder;
   }
@@ -90,9 +93,12 @@ class TripsTest {
         .anyMatch(
             it -> it instanceof Entry.Stretch s && s.isLive() && s.ended() == Cause.SENT_AWAY);
     assertThat(entries(host))
-        .anyMatch(it -> it instanceof Entry.Post post && post.offset() == 2)
+        .anyMatch(it -> it instanceof Entry.Post post && post.offset() == base + 2)
         .anyMatch(
-            it -> it instanceof Entry.Stretch s && s.began() == Cause.SIGNING_IN && s.after() == 1);
+            it ->
+                it instanceof Entry.Stretch s
+                    && s.began() == Cause.SIGNING_IN
+                    && s.after() == base + 1);
   }
 
   @Test
@@ -159,6 +165,7 @@ class TripsTest {
     Crowd home = crowds.getFirst();
     home.admit(new int[] {USER});
     await(() -> isLiveIn(home));
+    base = offsetOf(requireNonNull(home.client(USER, 0)));
     return home;
   }
 
@@ -172,9 +179,9 @@ class TripsTest {
     return crowd.client(USER, 0) instanceof Recorder it && it.hasSignedIn() && crowd.isSettled();
   }
 
-  private static long offsetOf(Recorder client) {
+  private long offsetOf(Recorder client) {
     var position = client.positionIn(ROOM);
-    return position == null ? 0 : position.offset();
+    return position == null ? 0 : position.offset() - base;
   }
 
   private static void await(BooleanSupplier condition) throws InterruptedException {
