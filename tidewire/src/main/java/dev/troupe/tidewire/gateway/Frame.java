@@ -75,10 +75,14 @@ final class Frame {
     return all;
   }
 
-  /** Both, for one write. */
-  Frame followedBy(Frame next) {
-    return new Frame(
-        ByteBuffer.allocate(length() + next.length()).put(bytes).put(next.bytes).array());
+  /** All of them, for one write. */
+  static Frame joined(List<Frame> frames, int length) {
+    if (frames.size() == 1) {
+      return frames.getFirst();
+    }
+    ByteBuffer all = ByteBuffer.allocate(length);
+    frames.forEach(frame -> all.put(frame.bytes));
+    return new Frame(all.array());
   }
 
   int length() {

@@ -72,17 +72,25 @@ final class JsonObject {
     return json.append(json.length() > 1 ? ",\"" : "\"").append(field).append("\":");
   }
 
-  /** Half of a surrogate pair has no UTF-8, but JSON can spell it. */
+  /** What needs no escape is copied in runs. Half of a surrogate pair has no UTF-8, so it does. */
   private void quote(String text) {
-    char[] quoted = JsonStringEncoder.getInstance().quoteAsCharArray(text);
     json.append('"');
-    if (Inbound.isUnicode(text)) {
-      json.append(quoted);
-    } else {
-      for (char each : quoted) {
-        json.append(Character.isSurrogate(each) ? "\\u" + Integer.toHexString(each) : "" + each);
+    int copied = 0;
+    for (int at = 0; at < text.length(); at++) {
+      char each = text.charAt(at);
+      if (each < ' ' || each == '"' || each == '\\') {
+        json.append(text, copied, at);
+        JsonStringEncoder.getInstance().quoteAsString(String.valueOf(each), json);
+        copied = at + 1;
+      } else if (Character.isSurrogate(each)) {
+        if (Character.isBmpCodePoint(text.codePointAt(at))) {
+          json.append(text, copied, at).append("\\u").append(Integer.toHexString(each));
+          copied = at + 1;
+        } else {
+          at++;
+        }
       }
     }
-    json.append('"');
+    json.append(copied == 0 ? text : text.substring(copied)).append('"');
   }
 }

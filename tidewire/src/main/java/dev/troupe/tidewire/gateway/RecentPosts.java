@@ -19,8 +19,8 @@ final class RecentPosts {
   Frame frameOf(Published<Post> post) {
     int slot = Math.floorMod(post.position().epoch() + post.position().offset(), SLOTS);
     Encoded encoded = slots.get(slot);
-    // By identity, since comparing texts would take as long as encoding them.
-    if (encoded != null && encoded.post == post) {
+    // Each page of a replay is decoded by itself, and a post in it may have been edited since.
+    if (encoded != null && (encoded.post == post || encoded.post.equals(post))) {
       return encoded.frame;
     }
     var fresh = new Encoded(post, Frame.of(Frame.TEXT, Outbound.event(post)));
