@@ -38,6 +38,9 @@ final class Pace {
   /** Too short to make the window shed. A node that is being paced answers far sooner. */
   private static final long STANDS_STILL = Duration.ofMillis(150).toNanos();
 
+  /** A node that is far away is not behind. But one may have been behind since its first probe. */
+  private static final long LONGEST_WAY = Duration.ofMillis(400).toNanos();
+
   private final RelayAttachments attachments;
   private final AdmissionWindow window;
 
@@ -67,7 +70,7 @@ final class Pace {
     attachment.owesProbe = false;
     attachment.subscribers = subscribers;
     attachment.quickestProbe = Math.min(attachment.quickestProbe, now - attachment.probedAt);
-    review(now, attachment.quickestProbe); // A node that is far away is not behind.
+    review(now, Math.min(attachment.quickestProbe, LONGEST_WAY));
   }
 
   private void review(long now, long way) {

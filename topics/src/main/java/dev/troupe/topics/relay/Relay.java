@@ -419,7 +419,7 @@ final class Relay extends Upstream {
   private void onProbe(TopicMessage.Probe probe) {
     Link owner = Objects.requireNonNull(link());
     var answer = new TopicMessage.Probed(name(), probe.attachment(), size);
-    kind.afterReadersTurns(() -> owner.send(answer));
+    kind.afterReadersMail(() -> owner.send(answer));
   }
 
   private void onPage(TopicMessage.Page answer) {

@@ -137,6 +137,19 @@ public final class RelayKind {
   }
 
   /**
+   * The same for the answer to a probe. A lapsed node's readers have mail for many turns, so there
+   * it waits as long as that has. A busy topic whose readers are mostly here then slows down.
+   */
+  void afterReadersMail(Runnable task) {
+    if (table.lateness.hasLapsed()) {
+      long wait = Math.min(table.lateness.backlog().toNanos(), TopicTiming.LAPSE_AFTER);
+      var _ = engine.clock().after(wait, () -> afterReadersTurns(task));
+    } else {
+      afterReadersTurns(task);
+    }
+  }
+
+  /**
    * Runs a task, as a signal, when a live reader whose feed was silent so long has to be told. What
    * has shown that it is behind may have stood in this node's queues, which counts too.
    *

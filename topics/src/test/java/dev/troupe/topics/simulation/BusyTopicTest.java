@@ -54,6 +54,22 @@ class BusyTopicTest {
     assertThat(oneOfMost).filteredOn("word"::equals).hasSize(200 + (int) accepted);
   }
 
+  /** L2600. Each turn comes soon, but a reader needs many. */
+  @Test
+  void soItIsWhileMostReadersHaveOldMail() {
+    cluster.reportBacklog(MOST, ofSeconds(4));
+
+    assertThat(publish(500).subList(200, 500)).hasOnlyElementsOfType(Receipt.Overloaded.class);
+    cluster.post(OWNER, "quiet", "hello");
+  }
+
+  @Test
+  void aNodeWithFewOfItsReadersThatHasLapsedHoldsUpNobody() {
+    cluster.reportBacklog(FEW, ofSeconds(4));
+
+    assertThat(publish(500)).hasOnlyElementsOfType(Receipt.Accepted.class);
+  }
+
   @Test
   void aNodeWithFewOfItsReadersHoldsUpNobody() {
     cluster.nodes.machine(FEW).node().pause(ofMillis(1400));
