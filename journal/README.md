@@ -173,6 +173,7 @@ and the code that lost is in [experiments/](../experiments/README.md). [Bugs](bu
 - [Upgrading a folder](upgrading-a-folder.md): convert a copy, guess nothing, and commit with the first view.
 - [Operating a cluster](operating-a-cluster.md): looking at a busy node, and what a rolling restart costs.
 - [Bearing floods of strangers](floods-of-strangers.md): a fixed share of sockets, memory and CPU.
+- [Shedding clients](shedding-clients.md): how a node that is behind gets out of it, without herding anybody.
 - [Telling stalls apart](telling-stalls-apart.md): the locks that we suspected, and a watch that names the cause.
 
 ## The code and the manual

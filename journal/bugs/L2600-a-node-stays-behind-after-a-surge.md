@@ -6,6 +6,8 @@
 
 **Cause.** A replayed post costs about three times a live one, since its frame is encoded anew for each reader. Neither a room's pace nor the door waits for readers that lag.
 
-**Why it is open.** No fix has been tried. One is to find encoded frames by room and position, and to send a share of the clients away while the lag grows.
+**Fix.** A replay is written 16 KiB at a time, and its texts are copied in runs. A busy room slows down while most of its readers are on a lapsed node. A node that stays behind refuses sign-ins, and sheds clients to nodes that grant room. See [the design](../shedding-clients.md).
 
-**Test.** `OpenBugsTest#aNodeCatchesUpAfterASurge` is marked. It runs the case `open/stays-behind` on real nodes.
+**Test.** `ReliefTest`, `SheddingTest` and `BusyTopicTest#soItIsWhileMostReadersHaveOldMail`. The cases are `lateness/stays-behind` and `lateness/three-starved`.
+
+**Cost.** A client that is shed signs in again. A session has three bytes more.

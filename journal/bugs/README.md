@@ -842,7 +842,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [T2597](T2597-one-room-takes-all-keys.md). One room's keys stop the other rooms of its node (*open*)
 - [W2760](W2760-a-notice-of-a-mark-is-lost-with-its-node.md). A notice of a read mark is lost with its node
 - [W2598](W2598-presence-is-late-in-a-crowd.md). Presence is late in a crowd
-- [L2600](L2600-a-node-stays-behind-after-a-surge.md). A node never catches up after a surge (*open*)
+- [L2600](L2600-a-node-stays-behind-after-a-surge.md). A node never catches up after a surge
 - [N2601](N2601-sends-by-name-are-lost-as-a-node-closes.md). Sends by name are lost as their node closes
 - [W2604](W2604-a-slow-check-stalls-a-moving-room.md). One author's slow check stalls a room while it moves
 - [T2605](T2605-a-hanging-export-holds-up-its-node.md). An export that hangs holds up all topics of its node (*open*)

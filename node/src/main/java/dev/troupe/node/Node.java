@@ -162,6 +162,19 @@ public interface Node extends Processes, Names, Persistence, PubSub, AutoCloseab
   }
 
   /**
+   * The part of this node's cores, from 0 to 1, that its host or other programs took in the last
+   * second. Only a cluster of three or more on Linux measures it, and elsewhere it is 0.
+   */
+  default double deniedShareOfCores() {
+    return 0;
+  }
+
+  /** The part that it could have had besides what it used. It is 1 where nothing is measured. */
+  default double idleShareOfCores() {
+    return 1;
+  }
+
+  /**
    * Drains, hands over its seats and data too, and leaves for good. Close it afterwards. It begins
    * once the cluster has agreed, and fails, having done nothing, if fewer than 3 nodes in reach
    * would stay, or if it cannot vouch for its disk after a crash, damage or {@link #declareDown}

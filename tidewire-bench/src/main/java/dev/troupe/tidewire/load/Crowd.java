@@ -143,9 +143,8 @@ final class Crowd {
       }
       recorder.signingIn();
     }
-    if (trips != null && !stage.chat().takesClients()) {
-      tryElsewhereLater(recorder);
-      return CompletableFuture.completedFuture(null);
+    if (trips != null && !stage.chat().takesSignIns()) {
+      return tryElsewhereLater(recorder);
     }
     return recorder.open();
   }
@@ -290,14 +289,15 @@ final class Crowd {
     recorder.ifRecording(() -> recorder.interrupted(cause));
     if (succeed(recorder) instanceof Recorder successor) {
       recorder.close();
-      tryElsewhereLater(successor);
+      var _ = tryElsewhereLater(successor);
     }
   }
 
-  private void tryElsewhereLater(Recorder client) {
-    later(
-        whereabouts.backoffMillis(client.userNumber(), client.device()),
-        () -> tryElsewhere(client));
+  /** Completes when its backoff is over. */
+  private CompletableFuture<?> tryElsewhereLater(Recorder client) {
+    long backoff = whereabouts.backoffMillis(client.userNumber(), client.device());
+    later(backoff, () -> tryElsewhere(client));
+    return new CompletableFuture<Boolean>().completeOnTimeout(true, backoff, TimeUnit.MILLISECONDS);
   }
 
   /** A node that is about to go has but one way out, or a client could come back twice. */

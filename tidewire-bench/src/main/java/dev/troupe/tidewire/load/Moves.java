@@ -86,6 +86,7 @@ final class Moves {
   void start() {
     var trips = new Trips(crowd, hosting, this::tripsTo, startedAt);
     crowd.travelBy(trips);
+    stage.chat().addEntrance(() -> !crowd.isOver());
     background.start("taking in trips", trips::receive);
     if (!sharesFolder) {
       background.start("receiving clients", courier::receive);

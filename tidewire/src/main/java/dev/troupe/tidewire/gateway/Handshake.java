@@ -76,7 +76,7 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
     } else if (ready.getAsBoolean()) {
       answer(context, HttpResponseStatus.OK, "Ready.");
     } else {
-      answer(context, HttpResponseStatus.SERVICE_UNAVAILABLE, "Not ready, or full.");
+      answer(context, HttpResponseStatus.SERVICE_UNAVAILABLE, "Not ready, full or behind.");
     }
   }
 

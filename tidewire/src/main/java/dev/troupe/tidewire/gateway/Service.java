@@ -18,6 +18,6 @@ record Service(
     RecentPosts recentPosts,
     AtomicLong unreadOfAll) {
   boolean takesClients() {
-    return chat.hasStarted() && chat.takesClients() && !roster.isFull();
+    return chat.hasStarted() && chat.takesSignIns() && !roster.isFull();
   }
 }

@@ -67,11 +67,4 @@ class OpenBugsTest {
   void aRoomWithManyStoredKeysTakesPostsWithoutAPosition() {
     assertPasses("open/stored-keys");
   }
-
-  @Test
-  @Cores(8)
-  @KnownBug(value = "L2600", race = true)
-  void aNodeCatchesUpAfterASurge() {
-    assertPasses("open/stays-behind");
-  }
 }

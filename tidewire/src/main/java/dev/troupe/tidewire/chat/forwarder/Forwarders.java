@@ -39,6 +39,8 @@ public final class Forwarders {
   /** A new view can move seats with no node coming or going. */
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
 
+  private static final Duration LONG_WAIT = Duration.ofMillis(250);
+
   /** A version of a user's record, and when the read began that it goes back to. */
   public record Copy(Stays stays, long readAt) {}
 
@@ -57,9 +59,6 @@ public final class Forwarders {
   private final LeaseWaiters leaseWaiters;
   private final RecordReads reads;
   private volatile Reach reach = Reach.ALL;
-
-  /** A bit for each of the watcher's last eight looks, which is set if that was late. */
-  private volatile byte lateLooks;
 
   public Forwarders(
       Node node,
@@ -152,12 +151,9 @@ public final class Forwarders {
     return reach;
   }
 
-  /**
-   * Whether work queues for long on this node, although it may not yet refuse any. One late timer
-   * does not count.
-   */
+  /** Whether work queues for long on this node, although it may not yet refuse any. */
   public boolean isBehind() {
-    return node.admission().isShedding() || Integer.bitCount(Byte.toUnsignedInt(lateLooks)) > 1;
+    return node.admission().isShedding() || node.lateness().backlog().compareTo(LONG_WAIT) >= 0;
   }
 
   long nanoTime() {
@@ -203,8 +199,6 @@ public final class Forwarders {
   private final class Watcher implements Behavior<Optional<NodeEvent>> {
     private Set<String> lastNodes = Set.of();
     private long lastView;
-    private long lookedAt = node.nanoTime();
-    private int late;
 
     @Override
     public void onStart(Context<Optional<NodeEvent>> self) {
@@ -214,9 +208,6 @@ public final class Forwarders {
 
     @Override
     public void onMessage(Context<Optional<NodeEvent>> self, Optional<NodeEvent> event) {
-      if (event.isEmpty()) {
-        noteLateness();
-      }
       var nodes = new HashSet<>(Set.of(node.id().name()));
       node.cluster().reachable().forEach(member -> nodes.add(member.name()));
       if (node.cluster().view().orElse(null) instanceof View view
@@ -230,13 +221,6 @@ public final class Forwarders {
           byUser.forEach((user, run) -> tell(user, run.pid(), before, after));
         }
       }
-    }
-
-    private void noteLateness() {
-      long now = node.nanoTime();
-      late = (late << 1) | (now - lookedAt > 2 * BETWEEN_LOOKS.toNanos() ? 1 : 0);
-      lookedAt = now;
-      lateLooks = (byte) late;
     }
 
     private void tell(String user, Pid<ForwarderMessage> pid, Reach before, Reach after) {

@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -50,17 +51,19 @@ public final class SignInQueue {
     NEXT_SLICE
   }
 
-  private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
+  private record Waiting(Runnable begin, long since) {}
+
+  private final Processes node;
+  private final Queue<Waiting> waiting = new ConcurrentLinkedQueue<>();
   private final AtomicInteger open = new AtomicInteger();
   private final AtomicInteger endedLately = new AtomicInteger();
-  private volatile int crowdedTicks;
-
-  private final BooleanSupplier isOverloaded;
+  private final LongAdder timed = new LongAdder();
+  private final LongAdder timedNanos = new LongAdder();
   private final Pid<Call> usher;
 
   public SignInQueue(Processes node, BooleanSupplier isOverloaded) {
-    this.isOverloaded = isOverloaded;
-    usher = node.spawn(new Usher());
+    this.node = node;
+    usher = node.spawn(new Usher(isOverloaded));
   }
 
   public <T> CompletableFuture<T> add(Supplier<CompletableFuture<T>> begin) {
@@ -76,15 +79,28 @@ public final class SignInQueue {
   /** For one of a crowd, such as the forwarders that sign their sessions in again after a heal. */
   public void enqueue(Runnable begin) {
     boolean isFirst = waiting.isEmpty();
-    waiting.add(begin);
+    waiting.add(new Waiting(begin, node.nanoTime()));
     if (isFirst) {
       usher.send(Call.LOOK);
     }
   }
 
-  /** Whether many are signing in, or the node has not been calm for a second since they were. */
-  public boolean isCrowded() {
-    return crowdedTicks > 0 || areMany();
+  /**
+   * How long a sign-in takes: the wait here, and the mean of those that have ended since the last
+   * call. A few of those say more of their users' records than of this node, and do not count.
+   */
+  public Duration takeWait() {
+    long count = timed.sumThenReset();
+    long nanos = timedNanos.sumThenReset();
+    long queued = waiting.peek() instanceof Waiting first ? node.nanoTime() - first.since() : 0;
+    return Duration.ofNanos(queued + (count > A_FEW ? nanos / count : 0));
+  }
+
+  /** A new session has signed in, so many nanoseconds after its start. */
+  public void onSignedIn(long took) {
+    timed.increment();
+    timedNanos.add(took);
+    onSignedIn();
   }
 
   public void onSignedIn() {
@@ -100,8 +116,6 @@ public final class SignInQueue {
 
   /** While many end, those that are open are real. */
   private void onTick() {
-    boolean goesOn = areMany() || (crowdedTicks > 0 && isOverloaded.getAsBoolean());
-    crowdedTicks = goesOn ? TICKS_A_SECOND : Math.max(0, crowdedTicks - 1);
     if (endedLately.getAndSet(0) < SLICE) {
       open.updateAndGet(count -> count / 2);
     }
@@ -109,8 +123,16 @@ public final class SignInQueue {
 
   /** It begins the sign-ins that have waited, since what a session begins would end with it. */
   private final class Usher implements Behavior<Call> {
+    private final BooleanSupplier isOverloaded;
     private boolean isDue;
     private int ticksOfTheCrowd;
+
+    /** A crowd lasts until the node has been calm for a second. */
+    private int crowdedTicks;
+
+    Usher(BooleanSupplier isOverloaded) {
+      this.isOverloaded = isOverloaded;
+    }
 
     @Override
     public void onStart(Context<Call> self) {
@@ -121,6 +143,8 @@ public final class SignInQueue {
     @Override
     public void onMessage(Context<Call> self, Call call) {
       if (call == Call.TICK) {
+        boolean goesOn = areMany() || (crowdedTicks > 0 && isOverloaded.getAsBoolean());
+        crowdedTicks = goesOn ? TICKS_A_SECOND : Math.max(0, crowdedTicks - 1);
         onTick();
         ticksOfTheCrowd = crowdedTicks > 0 ? ticksOfTheCrowd + 1 : 0;
       } else if (call == Call.NEXT_SLICE) {
@@ -128,9 +152,9 @@ public final class SignInQueue {
         long doublings =
             DOUBLES_AFTER.stream().filter(it -> ticksOfTheCrowd >= it * TICKS_A_SECOND).count();
         int slice = Math.min(SLICE << doublings, MOST_OPEN - open.get());
-        for (int i = 0; i < slice && waiting.poll() instanceof Runnable next; i++) {
+        for (int i = 0; i < slice && waiting.poll() instanceof Waiting next; i++) {
           open.incrementAndGet();
-          WorkClass.RECOVERY.run(next);
+          WorkClass.RECOVERY.run(next.begin());
         }
       }
       if (!isDue && !waiting.isEmpty() && open.get() <= MOST_OPEN - SLICE) {

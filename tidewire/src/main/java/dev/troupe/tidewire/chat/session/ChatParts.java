@@ -85,6 +85,11 @@ public record ChatParts(
     return node.admission().isShedding();
   }
 
+  /** Whether the node's queues take the time that a session's own patience would need. */
+  boolean isBehind() {
+    return isOverloaded() || node.lateness().backlog().toSeconds() >= 1;
+  }
+
   boolean reachesMostNodes() {
     return 2 * nodesInReach() > nodes();
   }

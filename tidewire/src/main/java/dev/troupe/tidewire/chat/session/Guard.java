@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,13 +47,18 @@ public final class Guard {
   private final ConcurrentHashMap<Pid<SessionMessage>, WatchedClient> clients =
       new ConcurrentHashMap<>();
   private final AtomicInteger nextSweep = new AtomicInteger(FIRST_SWEEP);
+  private final int salt;
   private volatile int phase;
+
+  /** What the last {@link #sendAway} has left to the next. */
+  private double partOfAClient;
 
   /** Those whose clients still have time to be signed in again. For the thread that looks. */
   private final Queue<Lapse> recent = new ArrayDeque<>();
 
   public Guard(Processes node, Lateness lateness, SignInQueue signIns) {
     this.node = node;
+    salt = node.id().hashCode();
     this.lateness = lateness;
     this.signIns = signIns;
     var _ = lateness.watch(this::onLook);
@@ -61,11 +67,6 @@ public final class Guard {
   /** It rises as a lapse begins and as it ends, so it is odd during one. */
   int phase() {
     return phase;
-  }
-
-  /** Whether the node's queues take the time that a session's own patience would need. */
-  boolean isBehind() {
-    return lateness.backlog().toSeconds() >= 1;
   }
 
   /** A session that is killed cannot remove itself, so the dead are swept out now and then. */
@@ -96,6 +97,38 @@ public final class Guard {
     }
     client.challenge();
     return client.isConnected();
+  }
+
+  /**
+   * Sends about that share of the clients to other nodes, but not more than {@code most}, and
+   * returns how many. It takes whole users, or their forwarders' work would stay. For one thread at
+   * a time, which looks at every client.
+   */
+  public int sendAway(double share, int most) {
+    int[] ofLot = new int[WatchedClient.LOTS];
+    clients.values().forEach(client -> ofLot[client.lot()] += client.isSentAway() ? 0 : 1);
+    int all = IntStream.of(ofLot).sum();
+    double due = share * all + partOfAClient;
+    partOfAClient = due % 1;
+    int wanted = Math.min(Math.min(most, all), (int) due);
+    int lots = 0;
+    for (int drawn = 0; drawn < wanted; lots++) {
+      drawn += ofLot[lots];
+    }
+    int sent = 0;
+    for (WatchedClient client : clients.values()) {
+      if (sent < most && client.lot() < lots && !client.isSentAway()) {
+        client.sendAway();
+        sent++;
+      }
+    }
+    return sent;
+  }
+
+  /** A user has another on each node, so one that was the first to go is not the first again. */
+  short lotOf(String user) {
+    int mixed = (user.hashCode() ^ salt) * 0x9E3779B9;
+    return (short) (((mixed ^ mixed >>> 15) * 0x85EBCA6B >>> Short.SIZE) % WatchedClient.LOTS);
   }
 
   private void onLook() {

@@ -261,7 +261,7 @@ public final class Session extends Trust
   @Override
   public void accept(Event<Post> event) throws Exception {
     if (event instanceof Event.Published<Post> post && !trusts(post.topic(), post)) {
-      following.withhold(post, hasLapsedLately() || chat.isOverloaded() || chat.guard().isBehind());
+      following.withhold(post, hasLapsedLately() || chat.isBehind());
       return;
     }
     if (!(event instanceof Event.Published)
@@ -288,7 +288,7 @@ public final class Session extends Trust
   @Override
   public void onDown(Context<SessionMessage> self, Down down) throws Exception {
     forwarder = null;
-    if (chat.forwarders().isBehind() || chat.guard().isBehind()) {
+    if (chat.isBehind()) {
       interruptForNow(self, down.reason()); // The queues take the time that a grace would need.
     } else if (isSignedIn()) {
       beginGrace(self, down.reason());
@@ -381,9 +381,9 @@ public final class Session extends Trust
     setReadAt(readAt);
     if (signIn != null) {
       signIn.end();
+      chat.signIns().onSignedIn(chat.nanoTime() - signIn.began());
       signIn = null;
       chat.attendance().add(client.user(), self.pid());
-      chat.signIns().onSignedIn();
     }
     if (!isSignedIn()) {
       client.onNotice(following.signedIn());

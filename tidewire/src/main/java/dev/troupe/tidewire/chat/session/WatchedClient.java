@@ -28,6 +28,12 @@ import org.slf4j.LoggerFactory;
  */
 final class WatchedClient extends AtomicInteger implements Client {
   private static final Logger LOG = LoggerFactory.getLogger(WatchedClient.class);
+
+  /**
+   * The {@link Guard} sends clients away in the order of their lots, of which there are so many.
+   */
+  static final int LOTS = 8192;
+
   private static final Notice.Interrupted LAPSED = new Notice.Interrupted(Reason.TIMEOUT);
 
   /** A call that is this long has held up the client's requests. */
@@ -61,6 +67,10 @@ final class WatchedClient extends AtomicInteger implements Client {
   private final Client client;
   private final ChatParts chat;
   private final long since;
+  private final short lot;
+
+  /** For the thread that sends clients away. */
+  private boolean isSentAway;
 
   /** Most clients never have one. */
   private @Nullable Delays delays;
@@ -81,6 +91,7 @@ final class WatchedClient extends AtomicInteger implements Client {
     this.client = client;
     this.chat = chat;
     since = chat.nanoTime();
+    lot = chat.guard().lotOf(client.user());
   }
 
   /** Begins a write for this client, unless its user has been closed since it came. */
@@ -134,6 +145,20 @@ final class WatchedClient extends AtomicInteger implements Client {
     } catch (RuntimeException failure) {
       LOG.warn("The client of '{}' could not be told that its node is late", user(), failure);
     }
+  }
+
+  int lot() {
+    return lot;
+  }
+
+  boolean isSentAway() {
+    return isSentAway;
+  }
+
+  /** For the guard. */
+  void sendAway() {
+    isSentAway = true;
+    client.onStranded();
   }
 
   /** For the guard, once all clients have been told. */

@@ -30,8 +30,7 @@ class SignInQueueTest {
       assertThat(crowd.getFirst()).isCompletedWithValue(WorkClass.LIVE);
       assertThat(crowd.getLast()).succeedsWithin(PATIENCE).isEqualTo(WorkClass.RECOVERY);
       assertThat(crowd).allMatch(CompletableFuture::isDone);
-      await().atMost(PATIENCE).until(() -> !queue.isCrowded());
-      assertThat(overloadedLooks).hasValueLessThanOrEqualTo(0);
+      await().atMost(PATIENCE).until(() -> overloadedLooks.get() <= 0);
     }
   }
 }
