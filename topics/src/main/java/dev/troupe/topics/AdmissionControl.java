@@ -8,10 +8,10 @@ import java.time.Duration;
  *
  * <p>Neither a hiccup nor a recovery closes it. If over twice as many requests come as in calm, it
  * closes within a fraction of a second, and admits as many as keep that wait at about 15 ms. With
- * fewer it closes only once work waits for half a second, and keeps the wait at about 125 ms. A
- * node closes it too once nearly a second of its usual requests await their receipts, and at least
- * 14,000, whatever they wait for. A process that blocks or is behind by itself does not count, and
- * neither does another node as long as any answers quickly.
+ * fewer it closes only once work waits for half a second, and keeps the wait at about 125 ms, or at
+ * 600 ms if it alone is slow. A node closes it too once nearly a second of its usual requests await
+ * their receipts, and at least 14,000, whatever they wait for. A process that blocks or is behind
+ * by itself does not count, and neither does another node as long as any answers quickly.
  */
 public interface AdmissionControl {
   /**

@@ -14,7 +14,9 @@ import java.time.Duration;
  *
  * <p>So is up to twice {@linkplain #onPeersCalm what a peer has in calm}. Most of a node's work
  * comes from its peers, and no refusal here lessens that. So a slow node that has seen no calm
- * would otherwise refuse its own requests for good.
+ * would otherwise refuse its own requests for good. For the same reason it bears far longer waits
+ * while a peer {@linkplain #keepsUp keeps up} with as many requests: then it is this node that is
+ * slow, and its clients are better served late than not at all.
  *
  * <p>All is admitted until probes have been late for a quarter of a second, or for 2,048 requests
  * of a flood. From then on it is <i>shedding</i>: a round admits only a <i>window</i> of requests,
@@ -47,6 +49,11 @@ public final class AdmissionWindow {
 
   /** The target for usual traffic. On cores that other work fills, a probe takes less. */
   private static final long USUAL_TARGET = ALWAYS_LATE / 4;
+
+  /** These two take their places while only this node is slow. A request has 3 s in all. */
+  private static final long LATE_IF_ALONE = Duration.ofMillis(1200).toNanos();
+
+  private static final long TARGET_IF_ALONE = LATE_IF_ALONE / 2;
 
   /** So while new requests do not fit, they have nearly all the room. */
   private static final int LEAST_WINDOW_FOR_A_RETRY = 32;
@@ -82,6 +89,9 @@ public final class AdmissionWindow {
 
   /** The highest such rate that a peer has lately told. */
   private double peersCalmRate;
+
+  /** Whether the last peer that has answered keeps up with at least half of this node's rate. */
+  private boolean isAlone;
 
   private long askedAt;
   private long lull;
@@ -125,9 +135,16 @@ public final class AdmissionWindow {
     return Math.round(calmRate * SECOND);
   }
 
-  /** Takes another node's {@link #calmPerSecond}. */
-  void onPeersCalm(long perSecond) {
+  /** Whether it is being asked, and admits all with no long wait. */
+  boolean keepsUp(long now) {
+    long wait = isProbeOut ? Math.max(lastProbeTook, now - probeBegan) : lastProbeTook;
+    return !isShedding(now) && wait <= USUAL_TARGET && now - askedAt <= USUAL_TARGET;
+  }
+
+  /** Takes another node's {@link #calmPerSecond} and {@link #keepsUp}. */
+  void onPeersCalm(long perSecond, boolean keepsUp) {
     peersCalmRate = Math.max(peersCalmRate, perSecond / SECOND);
+    isAlone = keepsUp && USUAL_RISE * perSecond / SECOND >= calmRate;
   }
 
   /** Whether to take on one request. After this, see whether to {@link #beginProbe}. */
@@ -239,7 +256,7 @@ public final class AdmissionWindow {
   }
 
   private boolean isLate(long wait, long now) {
-    return wait > (isFlood(now) ? late : ALWAYS_LATE);
+    return wait > (isFlood(now) ? late : isAlone ? LATE_IF_ALONE : ALWAYS_LATE);
   }
 
   private boolean isFlood(long now) {
@@ -247,7 +264,7 @@ public final class AdmissionWindow {
   }
 
   private long aim(long now) {
-    return asked > usual(now) ? target : USUAL_TARGET;
+    return asked > usual(now) ? target : isAlone ? TARGET_IF_ALONE : USUAL_TARGET;
   }
 
   /** Up to how many requests are usual for this round so far. */

@@ -162,14 +162,18 @@ public final class NodeAdmission implements AdmissionControl {
 
   /** The answer to a peer's ping. */
   public TopicMessage.Pong pong(long ofRound, boolean holdsAllNames) {
-    return new TopicMessage.Pong(ofRound, lock.get(window::calmPerSecond), holdsAllNames);
+    long now = engine.nanoTime();
+    return lock.get(
+        () ->
+            new TopicMessage.Pong(
+                ofRound, window.calmPerSecond(), holdsAllNames, window.keepsUp(now)));
   }
 
   /** From the network's thread. */
   public void onPong(Link from, TopicMessage.Pong pong) {
     lock.run(
         () -> {
-          window.onPeersCalm(pong.calmPerSecond());
+          window.onPeersCalm(pong.calmPerSecond(), pong.keepsUp());
           if (pong.round() == round && firstPingAt instanceof Long sent) {
             long now = engine.nanoTime();
             answeredLast = from;

@@ -122,8 +122,10 @@ public sealed interface TopicMessage {
    * @param calmPerSecond how many requests a second its sender was asked to admit in its last calm
    * @param holdsAllNames whether no other node could own any topic that it had yet to end. Release
    *     0.1.0 never says so.
+   * @param keepsUp whether its sender admits all its requests with no long wait. Nor this.
    */
-  record Pong(long round, long calmPerSecond, boolean holdsAllNames) implements TopicMessage {}
+  record Pong(long round, long calmPerSecond, boolean holdsAllNames, boolean keepsUp)
+      implements TopicMessage {}
 
   /** See {@link LatestTime}. */
   record Time(long micros) implements TopicMessage {}

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Before one queue that serves 50,000 requests a second, in virtual time. */
@@ -28,6 +29,8 @@ class AdmissionWindowTest {
 
   /** What each probe's answer tells. */
   private long peersCalmPerSecond;
+
+  private boolean peerKeepsUp;
 
   private long probeEndsAt = NEVER;
 
@@ -143,6 +146,39 @@ class AdmissionWindowTest {
     overloadKeepsTheQueueBusyAndShort(load);
   }
 
+  /** W2700. */
+  @ParameterizedTest
+  @CsvSource({"true, 25000, false", "false, 25000, true", "true, 100, true"})
+  void aNodeThatIsSlowAloneDoesNotRefuseItsUsualTraffic(
+      boolean keepsUp, long peersRate, boolean refuses) {
+    peerKeepsUp = keepsUp;
+    peersCalmPerSecond = peersRate;
+    offer(0.5, ofSeconds(10));
+    behindOtherWork = ofMillis(300).toNanos();
+    idleAt = now + ofSeconds(2).toNanos();
+    offer(0.5, ofSeconds(20));
+
+    assertThat(offer(0.5, ofSeconds(5)).refused() > 0).isEqualTo(refuses);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {3, 40})
+  void itStillRefusesAFloodOfItsOwn(double load) {
+    peerKeepsUp = true;
+    aSurgeAboveThePeersCalmIsNotUsual(load);
+  }
+
+  @Test
+  void aNodeKeepsUpOnlyWhileItIsAskedAndQuick() {
+    offer(0.5, ofSeconds(1));
+    assertThat(window.keepsUp(now)).isTrue();
+    assertThat(window.keepsUp(now + ofSeconds(1).toNanos())).isFalse();
+
+    behindOtherWork = ofMillis(300).toNanos();
+    offer(0.5, ofSeconds(1));
+    assertThat(window.keepsUp(now)).isFalse();
+  }
+
   /** Or two nodes would keep telling each other a rate that neither has any more. */
   @Test
   void aNodeTellsOnlyItsOwnCalm() {
@@ -176,7 +212,7 @@ class AdmissionWindowTest {
     for (long end = now + time.toNanos(); now < end; ) {
       now += (long) (random.nextExponential() * COST / load);
       if (probeEndsAt <= now) {
-        window.onPeersCalm(peersCalmPerSecond);
+        window.onPeersCalm(peersCalmPerSecond, peerKeepsUp);
         window.endProbe(probeEndsAt, 0);
         probeEndsAt = NEVER;
       }
