@@ -23,7 +23,8 @@ final class HeadMemory {
   /** A shard with so much is due, since one name's changes are sealed in one go. */
   private static final long SHARD_BYTES = 16 << 20;
 
-  private static final long MOST_BYTES_TO_GATHER = 1 << 20;
+  /** With the run that passes it, it fits the buffer that {@link Payloads} keeps. */
+  private static final long MOST_BYTES_TO_GATHER = 1_900_000;
 
   /** More would crowd out the copies of records, which a recovery needs. */
   private static final long MOST_RESERVED_BYTES = 48 << 20;
@@ -160,7 +161,7 @@ final class HeadMemory {
 
   /** A stripe syncs its payloads once it has so many, unless something waits for them. */
   long bytesToGather() {
-    return Math.min(changeBytes / 256, MOST_BYTES_TO_GATHER);
+    return Math.min(changeBytes / 64, MOST_BYTES_TO_GATHER);
   }
 
   /** It changes whenever it is worth looking for shards that are due. */

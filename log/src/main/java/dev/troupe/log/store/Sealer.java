@@ -29,6 +29,7 @@ final class Sealer {
 
   private List<Pass> finished = new ArrayList<>();
   private @Nullable Pass current;
+  private boolean mayHaveMore;
 
   @SuppressWarnings("UnusedVariable") // It keeps the loads of a prefetch from being optimized away.
   private int touched;
@@ -44,6 +45,7 @@ final class Sealer {
     long enough = entries.bytesTouched() + BYTES_AT_ONCE;
     for (int steps = 0; steps < NAMES_AT_ONCE && entries.bytesTouched() < enough; steps++) {
       Pass pass = current = current != null ? current : beginNext();
+      mayHaveMore = pass != null;
       if (pass == null) {
         return false;
       }
@@ -92,8 +94,12 @@ final class Sealer {
     return shard.oldestNumber() < entries.synced() && memory.isDue(shard);
   }
 
-  boolean hasFinished() {
-    return !finished.isEmpty();
+  /**
+   * Whether passes wait for a write. While sealing is behind, they wait for the next ones too,
+   * since a sync for each would bound it at a shard's bytes for each sync.
+   */
+  boolean awaitsWrite() {
+    return !finished.isEmpty() && !(mayHaveMore && memory.pressure() > 0);
   }
 
   List<Pass> takeFinished() {

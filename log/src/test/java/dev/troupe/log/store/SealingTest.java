@@ -55,6 +55,28 @@ class SealingTest {
     assertThat(found.newest().hasRecords()).isFalse();
   }
 
+  /** D2790. */
+  @Test
+  void aStripeThatIsBehindSyncsOnceForManyShards() {
+    var store = new OpenStore(new MemoryStorage(), 1, 32 << 20, 0);
+    for (long change = 0; !store.memory().isFull(); change++) {
+      store.heads().put((int) (change % 512), Histories.entry(NAME, 1 + change / 512));
+    }
+    store.heads().commit();
+    Entries entries = store.stripe(0);
+    entries.advance();
+
+    while (!entries.isWriteDue()) {
+      assertThat(entries.sealer().sealSome()).isTrue();
+    }
+    assertThat(entries.writeChanges().passes()).hasSizeGreaterThan(8);
+
+    for (boolean hasMore = true; hasMore; ) {
+      hasMore = entries.sealer().sealSome();
+    }
+    assertThat(entries.sealer().awaitsWrite()).as("the last passes").isTrue();
+  }
+
   /** D2032. */
   @Test
   void aRepairThatIsWrittenLateHidesNoLaterGap() {
