@@ -25,6 +25,13 @@ final class SegmentPool {
   private static final long LONGEST_SPARE_NANOS = Duration.ofMinutes(1).toNanos();
 
   private static final long BETWEEN_FAILED_FILLS_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /**
+   * A journal that fills a segment sooner than this gets no new spares. Their zeros would double
+   * its writes, while its pages are so large that a file's growth adds little to each.
+   */
+  private static final long RUSH_NANOS = Duration.ofMillis(125).toNanos();
+
   private static final int MOST_WANTED_SPARES = 4;
 
   /** Where a page is to be written. */
@@ -50,6 +57,10 @@ final class SegmentPool {
 
   private @Nullable Long origin;
   private long beganAt;
+
+  /** The same for the segment before. */
+  private long earlierBeganAt = -2 * RUSH_NANOS;
+
   private long mayFillAt;
 
   /** {@code keepFrom} stores for good that the changes below a number are not needed. */
@@ -93,6 +104,7 @@ final class SegmentPool {
       open.first = first;
       open.used = 0;
       live.add(open);
+      earlierBeganAt = live.size() > 1 ? beganAt : earlierBeganAt;
       beganAt = now;
     }
     var place = new Place(open.number, open.used);
@@ -135,7 +147,7 @@ final class SegmentPool {
       return () -> free(needed);
     } else if (now < mayFillAt) {
       return null;
-    } else if (dirty.size() + clear.size() < wanted) {
+    } else if (dirty.size() + clear.size() < wanted && !isRushed()) {
       Segment more = missing();
       return () -> clear(more);
     } else if (!dirty.isEmpty() && hasWaited(dirty.element(), isCalm)) {
@@ -146,6 +158,10 @@ final class SegmentPool {
       return () -> delete(unused);
     }
     return null;
+  }
+
+  private boolean isRushed() {
+    return beganAt - earlierBeganAt < RUSH_NANOS && now - beganAt < RUSH_NANOS;
   }
 
   private boolean hasWaited(Segment spare, boolean isCalm) {

@@ -2,6 +2,7 @@ package dev.troupe.log.store;
 
 import static dev.troupe.log.store.JournalRig.replay;
 import static java.time.Duration.ZERO;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -219,16 +220,7 @@ class JournalTest {
   @Test
   void aBusyNodeUsesItsSegmentsAgainWithoutClearingThem() {
     List<Integer> cleared = new ArrayList<>();
-    Journal journal =
-        rig.open(
-            real ->
-                new SpiedSegments(real) {
-                  @Override
-                  public void clear(int segment, int dirtyBytes) {
-                    cleared.add(segment);
-                    super.clear(segment, dirtyBytes);
-                  }
-                });
+    Journal journal = openNotingClears(cleared);
     for (int second = 0; second < 30; second++) {
       rig.commit(journal, 4);
       journal.dropBelow(journal.next() - 8);
@@ -237,6 +229,38 @@ class JournalTest {
 
     assertThat(rig.files.list()).hasSizeLessThanOrEqualTo(4);
     assertThat(cleared).doesNotHaveDuplicates();
+  }
+
+  /** D2791. */
+  @Test
+  void aJournalThatGrowsFastWritesNoZerosUntilItSlowsDown() {
+    List<Integer> cleared = new ArrayList<>();
+    Journal journal = openNotingClears(cleared);
+    List<Found> all = new ArrayList<>();
+    for (int page = 0; page < 200; page++) {
+      all.addAll(rig.commit(journal, 1));
+      rig.runChores(journal, ofMillis(20));
+    }
+    assertThat(cleared).hasSizeLessThan(4);
+
+    for (int page = 0; page < 200; page++) {
+      all.addAll(rig.commit(journal, 1));
+      rig.runChores(journal, ofMillis(50));
+    }
+    assertThat(cleared).hasSizeGreaterThan(48);
+    assertThat(replay(reopen())).isEqualTo(all);
+  }
+
+  private Journal openNotingClears(List<Integer> cleared) {
+    return rig.open(
+        real ->
+            new SpiedSegments(real) {
+              @Override
+              public void clear(int segment, int dirtyBytes) {
+                cleared.add(segment);
+                super.clear(segment, dirtyBytes);
+              }
+            });
   }
 
   @Test
