@@ -6,6 +6,10 @@
 
 **Cause.** A backup has no manifest (D1890), and nothing reads a folder offline.
 
-**Why it is open.** No fix has been tried. One is a command that writes a manifest with the view and the time.
+**Why it is closed without a fix.** It asks for new features, and breaks no promise.
 
-**Test.** None.
+- The promise is that a restored cluster has what was acknowledged before *its* backup. An older backup keeps that, and nothing in the folders says which one the operator meant. The manual of 0.1.0 says that a loss is reported only if a backup is missing or damaged.
+- Copies of different ages have all that came before the oldest. A later hole is signalled: history says `lost`, and subscribers get a gap. That `summary` counts such a hole is in its Javadoc.
+- A save on a disk that was given up is a loss that `status` has reported and an operator has accepted.
+
+A command that writes a manifest, and one that reads a folder offline, would still be useful.

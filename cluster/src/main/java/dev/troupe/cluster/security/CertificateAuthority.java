@@ -48,6 +48,11 @@ public final class CertificateAuthority {
   private CertificateAuthority(Path folder) throws IOException {
     certificateFile = folder.resolve(CERTIFICATE_FILE);
     certificate = Pem.readCertificates(certificateFile).getFirst();
+    if (certificate.getBasicConstraints() < 0) {
+      throw new IOException(
+          certificateFile
+              + " is not an authority's certificate, so no node would trust what it signs");
+    }
     key = Pem.readKey(folder.resolve(KEY_FILE));
   }
 

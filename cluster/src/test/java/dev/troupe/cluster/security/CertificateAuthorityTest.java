@@ -25,6 +25,18 @@ class CertificateAuthorityTest {
     }
   }
 
+  /** D2615. */
+  @Test
+  void aNodesOwnCertificateIsNoAuthority(@TempDir Path folder) throws IOException {
+    var node = CertificateAuthority.create(folder, "chat").issue("n1", folder.resolve("n1"));
+    Files.write(folder.resolve("ca.pem"), Files.readAllBytes(node.certificate()));
+    Files.write(folder.resolve("ca.key"), Files.readAllBytes(node.key()));
+
+    assertThatThrownBy(() -> CertificateAuthority.open(folder).issue("n2", folder.resolve("n2")))
+        .hasMessageContaining("ca.pem is not an authority's certificate");
+    assertThat(folder.resolve("n2")).doesNotExist();
+  }
+
   /** D1137. */
   @Test
   void anotherAuthoritysKeyMakesNoNode(@TempDir Path folder) throws IOException {
