@@ -6,6 +6,6 @@
 
 **Cause.** Such damage counts for the whole store. A short volume did too, until D2661.
 
-**Why it is open.** No fix has been tried. One is to set aside only the damaged shard, and to salvage the rest.
+**Why it is open.** No fix has been built. For the journal alone, a store could keep its table and volumes, begin a new journal, and take its seats anew, as a former seat does. Damage in the table needs a way to read around it, and to set aside only its shards.
 
-**Test.** None.
+**Test.** `ChangedBitsStoriesTest#aChangedPageInEachJournalLosesNoEarlierPost` is marked.

@@ -14,4 +14,6 @@
 
 **What lost.** To have homes merge for posts too lost posts in `PassedOverStoriesTest`: merges go ahead of repairs, and starved the shard that had lost a seat. To hand back every head would cost each write of a record, which goes to all five seats, and 0.1.0 fails on an offer without a chain.
 
-**What is left.** A save stays narrow until the sweep if two seats hang or decline with their streams intact, and its holder dies before they have recovered. `status` does not count narrow posts that a home has declined. It may be well for up to a second between a zone's return and the spares' next round.
+**A second fix.** Homes that hang with their streams intact were owed their saves by the holder alone, and lost them with it. Such a home is now told once for each shard that it is owed some, and merges those shards when that holder's stream ends. So a merge costs nothing unless both happen. The test is `RecordStoreStoriesTest#commitsBesideTwoHungDisksReachTheHomesThoughTheirWriterDiesFirst`. To merge at once would add work to homes that are already behind.
+
+**What is left.** The spares bring narrow posts home, but `status` counts those only if the homes were out of reach, or while their holder lives. So it can be well a round too early. A spare cannot tell which of its blocks are narrow, and to count all would keep `status` from being well beside any slow home. `SpreadJudgeTest#postsFromBesideHungDisksAreSpreadBeforeAllIsWellThoughTheirHolderHasDied` is marked.

@@ -12,4 +12,4 @@
 
 **Cost.** Two seats of a group that fall silent together can stop its commits for up to three seconds, where it was half of one. So can a pause beside a dead node. One death, or one lost zone, costs what it did. A commit on the three homes does no more work.
 
-**What is left.** A pause of a whole zone cannot be told from its loss, so commits are then narrow until it is back. In a cluster of five, one zone is a single node.
+**What is left.** A pause of a whole zone cannot be told from its loss, so commits are then narrow until it is back. In a cluster of five, one zone is a single node. Two zones can give a wide set only to the third of the groups that have two seats in each. For the others the choice is to wait three seconds after every silent loss of a zone, or to write narrowly. `SpreadJudgeTest#aPauseOfAWholeZoneMakesNoCommitNarrow` is marked, and contradicts `butCommitsDoNotWaitSoLongForAZoneThatFallsSilent` for as long as a group has five seats.

@@ -44,6 +44,6 @@ final class MissingCopies {
   private boolean tell(NodeId seat, BitSet shards) {
     List<Integer> held =
         shards.stream().filter(it -> rosters.apply(it).seatOf(seat).isPresent()).boxed().toList();
-    return held.isEmpty() || host.send(seat, Lane.LIVE, new LogMessage.Missed(held));
+    return held.isEmpty() || host.send(seat, Lane.LIVE, new LogMessage.Missed(held, false));
   }
 }

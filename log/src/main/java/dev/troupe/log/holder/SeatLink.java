@@ -15,6 +15,7 @@ import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -70,6 +71,7 @@ final class SeatLink {
   private final Host<LogMessage> host;
   private final SeatLinks all;
   private final SeatWindow window;
+  private final BitSet warned = new BitSet(0);
   private final Deque<Ticket> unsent = new ArrayDeque<>();
   private final Deque<Ticket> unsentOpenings = new ArrayDeque<>();
 
@@ -195,6 +197,14 @@ final class SeatLink {
     }
     countOverdue(before);
     sendSoon();
+  }
+
+  /** What it is owed of a shard would die with this node. It is told so once on each stream. */
+  void warnOfOwed(int shard) {
+    if (!warned.get(shard)
+        && host.send(node, Lane.LIVE, new LogMessage.Missed(List.of(shard), true))) {
+      warned.set(shard);
+    }
   }
 
   /** It counts as late until it has answered all that it has been sent by now. */

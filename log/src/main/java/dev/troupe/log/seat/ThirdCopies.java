@@ -5,10 +5,13 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.Roster;
 import dev.troupe.cluster.view.View;
 import dev.troupe.log.time.LogTiming;
+import dev.troupe.log.wire.LogMessage.Missed;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -22,6 +25,7 @@ import java.util.stream.IntStream;
  * holder is gone. So a seat of a small group also merges when a stream begins, and when a member
  * has gone. In a larger group commits are narrow only while several nodes are away, so a home does
  * that only if it was cut off from the majority, and a member has gone before they have met again.
+ * A home that is only slow is told what it is owed, and merges if that holder's stream ends.
  */
 public final class ThirdCopies {
   /**
@@ -38,6 +42,9 @@ public final class ThirdCopies {
 
   /** The members that may not have told it yet what it has missed while it was cut off. */
   private final Set<NodeId> unheard = new HashSet<>();
+
+  /** The shards in which each holder has had narrow saves to bring, on its present stream. */
+  private final Map<NodeId, Set<Integer>> owed = new HashMap<>();
 
   private Set<NodeId> members = Set.of();
   private boolean isDue;
@@ -61,6 +68,9 @@ public final class ThirdCopies {
 
   public void onPeerDown(NodeId peer) {
     inReach.remove(peer);
+    if (owed.remove(peer) instanceof Set<Integer> shards) {
+      doubtWhere(shards::contains);
+    }
     if (2 * inReach.size() <= members.size()) {
       members.stream().filter(it -> !inReach.contains(it)).forEach(unheard::add);
     }
@@ -79,8 +89,12 @@ public final class ThirdCopies {
   }
 
   /** A holder's word. */
-  public void onMissed(List<Integer> shards) {
-    doubtWhere(Set.copyOf(shards)::contains);
+  public void onMissed(NodeId holder, Missed missed) {
+    if (missed.areOwed()) {
+      owed.computeIfAbsent(holder, _ -> new HashSet<>()).addAll(missed.shards());
+    } else {
+      doubtWhere(Set.copyOf(missed.shards())::contains);
+    }
   }
 
   private void doubtWhere(IntPredicate isDoubted) {

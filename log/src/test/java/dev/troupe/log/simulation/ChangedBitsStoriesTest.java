@@ -1,12 +1,16 @@
 package dev.troupe.log.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.LogService;
+import dev.troupe.log.runtime.Tip;
+import dev.troupe.state.disk.Segments;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.disk.Volumes;
 import java.nio.ByteBuffer;
@@ -106,6 +110,37 @@ class ChangedBitsStoriesTest extends RecordsStories {
     assertThat(simulation.machines())
         .allMatch(it -> it.node().part(LogService.class).hasFoundShortVolumes() == lacksThem);
     assertThat(lostRecords().isEmpty()).isEqualTo(!lacksThem);
+  }
+
+  /** The posts lie in the volumes, which are sound on all three disks. */
+  @Test
+  @KnownBug("D2582")
+  void aChangedPageInEachJournalLosesNoEarlierPost() {
+    var _ = longLog();
+    post(open(cluster.machine(0), "other"), 20, 1);
+    simulation.machines().forEach(Machine::kill);
+
+    simulation.machines().forEach(ChangedBitsStoriesTest::spoilJournal);
+    simulation.machines().forEach(Machine::start);
+    simulation.runFor(ofSeconds(40));
+    SavingNode.acceptAnyLoss(simulation);
+    simulation.runFor(ofSeconds(10));
+
+    Tip tip = open(cluster.machine(0), ID).tip();
+    assertThat(read(cluster.machine(0), tip)).isEqualTo(numbers(1, POSTS));
+  }
+
+  /** It changes a bit of the other room's name in each segment that has it. */
+  private static void spoilJournal(Machine machine) {
+    Segments segments = LogDisk.of(machine).segments();
+    for (int segment : segments.list()) {
+      byte[] all = segments.read(segment);
+      int at = new String(all, ISO_8859_1).indexOf("room/other");
+      if (at >= 0) {
+        all[at] ^= 1;
+        segments.write(segment, 0, ByteBuffer.wrap(all));
+      }
+    }
   }
 
   private void restoreAll(Consumer<Machine> beforeItsStart) {

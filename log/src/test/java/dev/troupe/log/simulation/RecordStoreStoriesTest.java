@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.view.View;
 import dev.troupe.log.RecordCommit;
 import dev.troupe.log.RecordFencedException;
 import dev.troupe.log.RecordPromise;
@@ -298,6 +299,27 @@ class RecordStoreStoriesTest {
     simulation.runFor(ofSeconds(1));
 
     assertThat(valueOf(store(0).read("ada"))).isEqualTo("a write has room");
+  }
+
+  /** D2663. Their streams stay, so the writer's node keeps for them what their windows refuse. */
+  @Test
+  void commitsBesideTwoHungDisksReachTheHomesThoughTheirWriterDiesFirst() {
+    start(5);
+    List.of(1, 4).forEach(node -> cluster.machine(node).hangDisk(ofSeconds(12)));
+    String large = "x".repeat(100_000);
+    List<String> ids = IDS.subList(0, 30);
+    ids.forEach(id -> write(0, id, large));
+
+    cluster.machine(0).crash();
+    simulation.runFor(ofSeconds(30));
+
+    View view = cluster.machine(2).node().view().orElseThrow();
+    for (String id : ids) {
+      String name = "motto/" + id;
+      assertThat(view.group(view.shardOf(name)).homes())
+          .map(home -> LogDisk.of(simulation.machine(home)).entry(name, view.groups().size()))
+          .allMatch(entry -> entry.head().state().length() > large.length(), "has " + id);
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.log.wire.Chain;
@@ -128,6 +129,42 @@ class SpreadJudgeTest extends RecordsStories {
     simulation.runUntil(ofSeconds(30), this::isAllWell);
 
     IntStream.range(0, ROOMS).forEach(it -> judge(holder, "room/r" + it, START + 1));
+    assertThat(narrow).isEmpty();
+  }
+
+  /** The price of the short wait for a zone that falls silent. */
+  @Test
+  @KnownBug("D2664")
+  void aPauseOfAWholeZoneMakesNoCommitNarrow() {
+    List<HeldLog> logs = openOnNine();
+    onAcknowledged = (id, last) -> judge(cluster.machine(0), "room/" + id, last);
+
+    List.of(1, 4, 7).forEach(node -> cluster.machine(node).node().pause(ofMillis(1_200)));
+    logs.forEach(SpreadJudgeTest::append);
+    simulation.runFor(ofSeconds(4));
+
+    assertThat(narrow).isEmpty();
+  }
+
+  /** It depends on whether the homes' disks or the spares' rounds come first. */
+  @Test
+  @KnownBug(value = "D2663", race = true)
+  void postsFromBesideHungDisksAreSpreadBeforeAllIsWellThoughTheirHolderHasDied() {
+    List<HeldLog> logs = openOnNine();
+    long hangsUntil = simulation.now() + ofSeconds(12).toNanos();
+    List.of(1, 4, 7).forEach(node -> cluster.machine(node).hangDisk(ofSeconds(12)));
+    for (int round = 0; round < 3; round++) {
+      logs.forEach(SpreadJudgeTest::append);
+      simulation.runFor(ofSeconds(2));
+    }
+    List<Long> lasts = logs.stream().map(it -> it.tip().last()).toList();
+
+    cluster.machine(0).crash();
+    cluster.machine(0).start();
+    simulation.runUntil(ofSeconds(30), () -> simulation.now() > hangsUntil && isAllWell());
+
+    IntStream.range(0, ROOMS)
+        .forEach(it -> judge(cluster.machine(2), "room/r" + it, lasts.get(it)));
     assertThat(narrow).isEmpty();
   }
 
