@@ -837,8 +837,8 @@ Those marked *open* are not, or not wholly, fixed.
 - [R2588](R2588-offers-overflow-a-tiny-mailbox.md). Concurrent offers overflow a very small mailbox (*open*)
 - [C2590](C2590-old-code-cannot-remove-a-newer-entry.md). After a rollback, an entry with a newer field cannot be removed
 - [W2591](W2591-the-demo-shows-a-quiet-room-as-lost.md). The demo shows a quiet room as lost
-- [W2592](W2592-a-late-archive-misses-kept-posts.md). An archive that is added after push misses the kept posts (*open*)
 - [W2593](W2593-a-retried-edit-is-checked-again.md). A retried edit is checked again, and can be refused although it stands
+- [W2592](W2592-a-late-archive-misses-kept-posts.md). An archive that is added after push misses the kept posts
 - [T2597](T2597-one-room-takes-all-keys.md). One room's keys stop the other rooms of its node (*open*)
 - [W2760](W2760-a-notice-of-a-mark-is-lost-with-its-node.md). A notice of a read mark is lost with its node
 - [W2598](W2598-presence-is-late-in-a-crowd.md). Presence is late in a crowd
@@ -854,8 +854,8 @@ Those marked *open* are not, or not wholly, fixed.
 - [C2611](C2611-bursts-end-streams.md). Bursts that nothing paces end streams or fill the heap (*open*)
 - [W2612](W2612-push-misses-a-member-whose-link-broke.md). Push misses a member whose connection has just broken
 - [D2613](D2613-erased-texts-stay-on-large-disks.md). Erased texts can stay on disk for hours (*open*)
-- [D2614](D2614-a-backup-has-no-manifest.md). A restore from the wrong or uneven copies is called sound (*open*)
-- [D2615](D2615-keys-cannot-be-revoked.md). A leaked key cannot be revoked, and two ports have no TLS (*open*)
+- [D2614](D2614-a-backup-has-no-manifest.md). A restore from the wrong or uneven copies is called sound
+- [D2615](D2615-keys-cannot-be-revoked.md). A leaked key cannot be revoked, and two ports have no TLS
 - [L2616](L2616-costs-that-outgrow-their-job.md). Some requests cost far more than their answers (*open*)
 - [L2617](L2617-remainders-of-earlier-fixes.md). Small remainders of earlier fixes (*open*)
 - [D2618](D2618-an-edit-shows-expired-posts-again.md). An edit shows posts again that were beyond their room's size

@@ -63,4 +63,13 @@ public interface TopicKind<E> {
    *     has an exporter on this node
    */
   void export(Exporter<E> exporter);
+
+  /**
+   * Passes all that these topics keep to {@link Exporter#exportAgain} on this node, as {@code
+   * bin/troupe export} does. It blocks until that is done.
+   *
+   * @throws TopicUnavailableException if the disks or the exporter have failed for any of them
+   * @throws IllegalStateException if the kind has no exporter on this node
+   */
+  void exportAgain(List<String> ids);
 }

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record Reexported(long messages, Map<String, String> failed, @Nullable String next) {
   private static final Duration STEP = Duration.ofSeconds(20);
-  private static final int TOPICS_A_STEP = 128;
 
   /** For one topic, after a position unless it goes on {@code from} a step. */
   public static Reexported ofOne(
@@ -37,7 +36,8 @@ public record Reexported(long messages, Map<String, String> failed, @Nullable St
       Place place = Place.parse(from.split("/", 2)[1]);
       return of(export.run(List.of(place.id()), offsetIn(from), STEP), kind, place);
     }
-    StoredKind.Page page = kind.page(from == null ? Place.START : Place.parse(from), TOPICS_A_STEP);
+    StoredKind.Page page =
+        kind.page(from == null ? Place.START : Place.parse(from), Reexport.TOPICS_AT_ONCE);
     return of(export.run(page.ids(), 0, STEP), kind, page.next());
   }
 

@@ -59,6 +59,11 @@ record PlainTopics<E>(
   }
 
   @Override
+  public void exportAgain(List<String> ids) {
+    topics.exportAgain(ids);
+  }
+
+  @Override
   public CompletableFuture<Map<String, Long>> latestTimes(Collection<String> ids) {
     return topics.latestTimes(ids);
   }

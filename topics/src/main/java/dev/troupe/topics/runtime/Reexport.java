@@ -7,6 +7,7 @@ import dev.troupe.process.spi.TaskEngine;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Originals;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.TopicUnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,7 +34,11 @@ import org.jspecify.annotations.Nullable;
  * undone by the older copy of its message.
  */
 public final class Reexport {
+  /** So many topics share a batch. */
+  public static final int TOPICS_AT_ONCE = 128;
+
   private static final int BYTES_A_BATCH = 1 << 20;
+  private static final Duration NO_END = Duration.ofNanos(Long.MAX_VALUE);
   private static final Duration LONGEST_CALL = Duration.ofMinutes(1);
 
   /** If so many topics fail in a row, it is not their fault. */
@@ -122,6 +127,24 @@ public final class Reexport {
       }
     }
     return new Outcome(messages, failed, null, 0);
+  }
+
+  /**
+   * See {@link dev.troupe.topics.TopicKind#exportAgain}. Call it once, in place of {@link #run}.
+   */
+  void runToTheEnd(List<String> ids) {
+    String failure = null;
+    for (int from = 0; from < ids.size() && failure == null; from += TOPICS_AT_ONCE) {
+      try {
+        var _ = run(ids.subList(from, Math.min(ids.size(), from + TOPICS_AT_ONCE)), 0, NO_END);
+      } catch (CompletionException outage) {
+        failure = String.valueOf(outage.getCause());
+      }
+    }
+    if (failure != null || !failed.isEmpty()) {
+      throw new TopicUnavailableException(
+          "Not all was exported again: " + (failure != null ? failure : failed));
+    }
   }
 
   /**

@@ -293,7 +293,15 @@ public final class TopicsService implements PubSub, AutoCloseable {
       Consumer<Exporter<Object>> exports = exporter -> export(local, type, stored, exporter);
       Summaries summaries = stored == null ? null : new Summaries(stored, type, parts);
       return new DeclaredTopics<>(
-          entities, type, exports, local.relays(), parts, requests, surveys, summaries);
+          entities,
+          type,
+          exports,
+          () -> reexport(kind, 0),
+          local.relays(),
+          parts,
+          requests,
+          surveys,
+          summaries);
     } catch (RuntimeException refused) {
       kinds.remove(kind, local);
       throw refused;

@@ -41,13 +41,6 @@ class OpenBugsTest {
   }
 
   @Test
-  @Cores(2)
-  @KnownBug("W2592")
-  void anArchiveThatIsAddedAfterPushGetsTheKeptPosts() {
-    assertPasses("open/late-archive");
-  }
-
-  @Test
   @Cores(4)
   @KnownBug(value = "T2597", race = true)
   void oneRoomsKeysRefuseNoOtherRoomsPosts() {

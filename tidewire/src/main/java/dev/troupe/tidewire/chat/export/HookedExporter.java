@@ -17,7 +17,7 @@ import java.util.function.Function;
 /** Passes durable posts to each of the hooks that want them, one after another. */
 public record HookedExporter(List<Exporter<Post>> parts) implements Exporter<Post> {
   /** None if the hooks want no posts, since an export costs each room a second write. */
-  public static Optional<Exporter<Post>> of(
+  public static Optional<HookedExporter> of(
       Hooks hooks, boolean keepsPosts, Function<Missed.Notifier, Absences> absences) {
     var parts = new ArrayList<Exporter<Post>>();
     hooks.exporter().ifPresent(parts::add);
@@ -27,6 +27,11 @@ public record HookedExporter(List<Exporter<Post>> parts) implements Exporter<Pos
     }
     hooks.notifier().map(absences).ifPresent(parts::add);
     return parts.isEmpty() ? Optional.empty() : Optional.of(new HookedExporter(List.copyOf(parts)));
+  }
+
+  /** Whether any part takes the posts themselves. If not, it only pushes. */
+  public boolean hasArchive() {
+    return !parts.stream().allMatch(Absences.class::isInstance);
   }
 
   @Override
