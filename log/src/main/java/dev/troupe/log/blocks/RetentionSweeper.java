@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -39,7 +38,7 @@ public final class RetentionSweeper {
   private final ExpiryPasses passes;
   private final LongUnaryOperator freeBeside;
   private final FullDisks disks;
-  private final Consumer<List<Amended>> onAmended;
+  private final SpareUpdates spares;
   private final Repairs repairs;
 
   /** How far the journal had come at each of the last looks. */
@@ -58,7 +57,7 @@ public final class RetentionSweeper {
       ExpiryPasses passes,
       LongUnaryOperator freeBeside,
       FullDisks disks,
-      Consumer<List<Amended>> onAmended,
+      SpareUpdates spares,
       Repairs repairs) {
     this.repairs = repairs;
     this.host = host;
@@ -67,7 +66,7 @@ public final class RetentionSweeper {
     this.passes = passes;
     this.freeBeside = freeBeside;
     this.disks = disks;
-    this.onAmended = onAmended;
+    this.spares = spares;
   }
 
   /** The cluster uses logs. */
@@ -99,16 +98,17 @@ public final class RetentionSweeper {
   private void sweepAll() {
     Cutoff now = terms.cutoff();
     Cutoff confirmed = terms.confirmed();
+    List<Amended> told = spares.takeTold();
     store
         .rows()
         .submitToAll(
             JobPriority.REPAIR,
-            entries -> sweep(entries, now, confirmed),
+            entries -> sweep(entries, now, confirmed, told),
             this::onSwept,
             this::lookLater);
   }
 
-  private Result sweep(Entries entries, Cutoff now, Cutoff confirmed) {
+  private Result sweep(Entries entries, Cutoff now, Cutoff confirmed, List<Amended> told) {
     boolean mayIndexMore = entries.expiries().tidySome(now, confirmed);
     long used = entries.usedBytes();
     long free = freeBeside.applyAsLong(used);
@@ -121,13 +121,13 @@ public final class RetentionSweeper {
         entries.expiries().mayHaveDue(),
         used,
         free,
-        entries.blocks().amender().takeAmended(),
+        entries.blocks().amender().untold().takeAfter(told),
         entries.blocks().takeGapped());
   }
 
   private void onSwept(List<Result> results) {
     for (Result result : results) {
-      onAmended.accept(result.amended());
+      spares.onAmended(result.amended());
       result.gapped().forEach(it -> repairs.lookAt(it.shard(), it.name()));
     }
     if (results.stream().anyMatch(Result::mayHaveDue)) {

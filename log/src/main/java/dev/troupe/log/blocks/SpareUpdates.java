@@ -5,12 +5,14 @@ import dev.troupe.cluster.view.Roster;
 import dev.troupe.log.seat.LogSeats;
 import dev.troupe.log.store.Amender.Amended;
 import dev.troupe.log.store.StorePipeline;
+import dev.troupe.log.store.UntoldLogs;
 import dev.troupe.log.wire.LogQuestion;
 import dev.troupe.log.wire.LogReply;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,7 +22,7 @@ import java.util.SequencedSet;
 /**
  * Offers the head of each log that a home has amended to the log's spares. A spare hears of few
  * commits, and would otherwise keep the records of its last head until they expire. One that
- * restarts merges anyway, so what is owed is kept only in memory.
+ * restarts merges anyway, and a home that restarts has its {@link UntoldLogs}.
  */
 public final class SpareUpdates {
   private static final int AT_ONCE = 64;
@@ -34,6 +36,10 @@ public final class SpareUpdates {
   /** A log is here once for each of its spares at most. */
   private final Map<NodeId, SequencedSet<Amended>> owed = new LinkedHashMap<>();
 
+  /** For each log, the offers that are owed or under way. */
+  private final Map<Amended, Integer> offersLeft = new HashMap<>();
+
+  private final SequencedSet<Amended> told = new LinkedHashSet<>();
   private int open;
   private boolean isLookDue;
 
@@ -44,9 +50,28 @@ public final class SpareUpdates {
     this.questions = questions;
   }
 
-  public void onAmended(List<Amended> logs) {
-    logs.forEach(log -> sparesOf(log.shard()).forEach(spare -> owe(spare, log)));
+  void onAmended(List<Amended> logs) {
+    for (Amended log : logs) {
+      sparesOf(log.shard()).forEach(spare -> owe(spare, log));
+      count(log, 0);
+    }
     offerMore();
+  }
+
+  /** The logs for which nothing is owed any more, since the last call. */
+  List<Amended> takeTold() {
+    var taken = List.copyOf(told);
+    told.clear();
+    return taken;
+  }
+
+  private void count(Amended log, int offers) {
+    if (offersLeft.merge(log, offers, Integer::sum) > 0) {
+      told.remove(log);
+    } else {
+      offersLeft.remove(log);
+      told.add(log);
+    }
   }
 
   private List<NodeId> sparesOf(int shard) {
@@ -60,7 +85,9 @@ public final class SpareUpdates {
   }
 
   private void owe(NodeId spare, Amended log) {
-    owed.computeIfAbsent(spare, _ -> new LinkedHashSet<>()).add(log);
+    if (owed.computeIfAbsent(spare, _ -> new LinkedHashSet<>()).add(log)) {
+      count(log, 1);
+    }
     if (!isLookDue) {
       isLookDue = true;
       host.schedule(AFTER_A_FAILURE, this::look);
@@ -68,7 +95,16 @@ public final class SpareUpdates {
   }
 
   private void look() {
-    owed.forEach((spare, logs) -> logs.removeIf(log -> !sparesOf(log.shard()).contains(spare)));
+    owed.forEach(
+        (spare, logs) ->
+            logs.stream()
+                .filter(log -> !sparesOf(log.shard()).contains(spare))
+                .toList()
+                .forEach(
+                    log -> {
+                      logs.remove(log);
+                      count(log, -1);
+                    }));
     owed.values().removeIf(SequencedSet::isEmpty);
     isLookDue = !owed.isEmpty();
     if (isLookDue) {
@@ -115,5 +151,6 @@ public final class SpareUpdates {
     } else {
       owe(spare, log);
     }
+    count(log, -1);
   }
 }

@@ -5,11 +5,8 @@ import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Detail;
 import dev.troupe.log.wire.Upkeep;
 import dev.troupe.process.Bytes;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Set;
 
 /**
  * Applies the {@link Amendment}s of one stripe's logs to their blocks. It runs when a log is read,
@@ -28,9 +25,10 @@ public final class Amender {
 
   private final Entries entries;
   private final Blocks blocks;
-  private final Set<Amended> untold = new LinkedHashSet<>();
+  private final UntoldLogs untold;
 
-  Amender(Entries entries, Blocks blocks) {
+  Amender(Entries entries, Blocks blocks, UntoldLogs untold) {
+    this.untold = untold;
     this.entries = entries;
     this.blocks = blocks;
   }
@@ -50,11 +48,8 @@ public final class Amender {
     slot.cleared = Math.min(slot.cleared, offset);
   }
 
-  /** Those since the last call. */
-  public List<Amended> takeAmended() {
-    var taken = new ArrayList<>(untold);
-    untold.clear();
-    return taken;
+  public UntoldLogs untold() {
+    return untold;
   }
 
   /** Does a bounded part of the work. Returns whether none is left that it can do. */

@@ -97,7 +97,7 @@ public final class Blocks {
     this.entries = entries;
     this.draft = draft;
     losses = new Losses(draft);
-    amender = new Amender(entries, this);
+    amender = new Amender(entries, this, new UntoldLogs(entries, draft));
     pruner = new Pruner(entries, draft, runs, remains);
   }
 

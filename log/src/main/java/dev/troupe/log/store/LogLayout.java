@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * 'j' shard                    its rows have all changes below this number of the journal
  * 'l' shard name               the end of the last of its {@link Losses}
  * 'm' shard                    the view of the group's step since which this store has merged
+ * 'o' shard name               it is one of the {@link UntoldLogs}
  * 'p' number                   a format byte and one of the {@link FormerPages}
  * 'r' time shard name          the name's first reminder is due then
  * 's' shard name last author   a stray: a block that may or may not be in the log
@@ -66,6 +67,10 @@ final class LogLayout {
   static byte[] headKey(int shard, Bytes name) {
     var key = ByteBuffer.allocate(HEAD_PREFIX_BYTES + name.length());
     return key.put(HEADS).putShort((short) shard).put(name.asBuffer()).array();
+  }
+
+  static byte[] untoldKey(int shard, Bytes name) {
+    return prefix((byte) 'o', shard, name, 0).array();
   }
 
   static byte[] runKey(int shard, Bytes name, long last) {

@@ -24,8 +24,11 @@ final class Purger implements AutoCloseable {
   /** From the beginning of one to that of the next. */
   private static final long LEAST_PERIOD_NANOS = Duration.ofMinutes(5).toNanos();
 
-  /** They take one part of the time in so many, at the most. */
+  /** They take one part of the time in so many, unless a wish would then wait for too long. */
   private static final int REST = 20;
+
+  /** Of an erasure's 15 minutes, the rest is for its way here and for copies that were dropped. */
+  private static final long LONGEST_WAIT_NANOS = Duration.ofMinutes(9).toNanos();
 
   private record Wish(boolean withPiledUp, CompletableFuture<Boolean> done) {}
 
@@ -73,9 +76,14 @@ final class Purger implements AutoCloseable {
         wish.done.completeExceptionally(failure);
       }
       synchronized (this) {
-        mayBeginAt = began + Math.max(LEAST_PERIOD_NANOS, REST * (System.nanoTime() - began));
+        mayBeginAt = began + periodAfter(System.nanoTime() - began);
       }
     }
+  }
+
+  /** A wish that has just missed one waits for this period, and then for all of the next. */
+  static long periodAfter(long tookNanos) {
+    return Math.max(LEAST_PERIOD_NANOS, Math.min(REST * tookNanos, LONGEST_WAIT_NANOS - tookNanos));
   }
 
   private synchronized @Nullable Wish awaitNext() {

@@ -174,6 +174,23 @@ class RevisionsTest {
 
   @Test
   void aSpareThatHasMergedAndIsThenCutOffLosesItsCopyToo() {
+    withdrawWhileASpareIsCutOff(() -> {});
+  }
+
+  /** D2613. */
+  @Test
+  void soItDoesIfAllHomesRestartMeanwhile() {
+    withdrawWhileASpareIsCutOff(
+        () -> {
+          for (Machine home : nodes.seats().subList(0, 3)) {
+            home.kill();
+            nodes.start(home);
+            nodes.simulation.runFor(ofSeconds(20));
+          }
+        });
+  }
+
+  private void withdrawWhileASpareIsCutOff(Runnable meanwhile) {
     nodes.say("before");
     nodes.say("secret");
     keep(new TopicLimits(ofMinutes(30), null));
@@ -187,6 +204,7 @@ class RevisionsTest {
     Network.Damage cut = nodes.simulation.network().isolate(spare);
     nodes.withdraw(2L, 3L);
     nodes.simulation.runFor(TO_SETTLE);
+    meanwhile.run();
     cut.heal();
 
     nodes.simulation.runFor(TO_SETTLE);
