@@ -75,6 +75,7 @@ and the code that lost is in [experiments/](../experiments/README.md). [Bugs](bu
 - [Above capacity](above-capacity.md): why thirty's survivors carried half of their load, full owners, one slow seat, and a starved network loop.
 - [Heads in a table](heads-in-a-table.md): a writer that only journals, sealing and reads beside it, and how to erase a record.
 - [Volumes](volumes.md): payloads are written once beside the table, keys are read without them, and what is deleted leaves the files.
+- [Six writes](six-writes.md): large posts pass the table by, a stripe that is behind syncs seldom, and what a flood does to a shared disk.
 - [A commit among thirty](a-commit-among-thirty.md): a thread for the holder, one sync for each beat, and who stands in for a slow seat.
 - [A batch sets off the beat](a-batch-sets-off-the-beat.md): the streams wait for the holder and the writer, and seven variants on thirty machines.
 - [Copies across zones](copies-across-zones.md): which disks may acknowledge a commit, and how a slow home catches up.

@@ -868,6 +868,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2664](D2664-a-short-pause-makes-commits-narrow.md). A short pause of two nodes makes commits narrow (*open*)
 - [S2576](S2576-an-erased-early-post-comes-back.md). A post that an erasure found expired can come back
 - [S2850](S2850-a-former-seat-brings-an-erased-post-back.md). A former seat brings back a post that an erasure found expired
-- [S2576](S2576-an-erased-early-post-comes-back.md). A post that an erasure found expired can come back (*open*)
 - [R2730](R2730-a-node-without-cores-yields-late-and-for-good.md). A node that lacks cores yields late, slowly and for good
 - [W2731](W2731-a-busy-clerk-stays-on-a-slow-node.md). A busy clerk stays on a slow node
+- [D2790](D2790-large-posts-are-written-ten-times.md). Large posts are written ten times
+- [D2791](D2791-a-flood-writes-its-journal-twice.md). A flood writes its journal twice

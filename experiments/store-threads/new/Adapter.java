@@ -28,6 +28,6 @@ class Adapter {
   }
 
   static void fetch(StorePipeline store, int shard, LogQuestion.Fetch fetch, Consumer<Object> done) {
-    store.rows().submit(shard, JobPriority.READ, it -> it.blocks().read(shard, fetch, Cutoff.NOTHING, true), done::accept, () -> done.accept(null));
+    store.rows().submit(shard, JobPriority.READ, it -> it.blocks().read(shard, fetch, true), done::accept, () -> done.accept(null));
   }
 }
