@@ -42,7 +42,7 @@ final class Broker implements Behavior<ReliefMessage> {
   private final Supplier<Strain> strain;
   private final BooleanSupplier isOpen;
   private final Consumer<Shedding.Verdict> onVerdict;
-  private final Shedding shedding = new Shedding();
+  private final Shedding shedding = new Shedding(Runtime.getRuntime().availableProcessors());
   private final Map<NodeId, Pid<ReliefMessage>> brokers = new ConcurrentHashMap<>();
   private final Map<NodeId, Long> greetedAt = new HashMap<>();
   private final Map<NodeId, Received> offers = new HashMap<>();
@@ -90,7 +90,7 @@ final class Broker implements Behavior<ReliefMessage> {
       return;
     }
     Strain own = strain.get();
-    int part = Shedding.room(own, ask.idleShare(), Runtime.getRuntime().availableProcessors());
+    int part = shedding.room(own, ask.idleShare());
     if (part > 0) {
       askedAt.put(ask.sender().node(), now);
       part /= askedAt.size();

@@ -38,11 +38,16 @@ final class Shedding {
 
   private static final double LEAST_SHARE = 0.005;
 
-  /** Closing a session takes the node's cores too. */
   private static final double MOST_SHARE = 0.05;
 
   private static final double SHARE_FOR_A_SECOND_BEHIND = 0.01;
   private static final double SHARE_FOR_ALL_CORES = 0.02;
+
+  /**
+   * Ending a session costs what half a minute of serving a quiet one does. So many take a tenth of
+   * a core, and more would put the node further behind than they help it.
+   */
+  private static final int ENDS_A_CORE_SECOND = 600;
 
   /** So much of a node's cores is granted to nobody. */
   private static final double RESERVE = 0.1;
@@ -52,13 +57,18 @@ final class Shedding {
 
   private static final long MOST_WAIT_TO_GRANT_MILLIS = 250;
 
+  private final int cores;
   private Strain last = Strain.NONE;
   private int roundsPressed;
   private int roundsBehindAlone;
   private int roundsSinceShedding = ROUNDS_OF_REFUSAL_AFTERWARDS;
 
+  Shedding(int cores) {
+    this.cores = cores;
+  }
+
   /** How many sign-ins a second a node can take beside its own, from all its peers together. */
-  static int room(Strain own, double idleShareToBeat, int cores) {
+  int room(Strain own, double idleShareToBeat) {
     double spare = Math.max(0, own.idleShare() - idleShareToBeat - RESERVE);
     return own.isPressed() || own.waitMillis() > MOST_WAIT_TO_GRANT_MILLIS
         ? 0
@@ -79,7 +89,8 @@ final class Shedding {
     roundsBehindAlone = Math.clamp(roundsBehindAlone + (couldShed ? 1 : -1), 0, ROUNDS_TO_SHED);
     if (roundsBehindAlone == ROUNDS_TO_SHED && !isMending) {
       roundsSinceShedding = 0;
-      return new Verdict(true, shareToShed(own), granted);
+      int affordable = (int) Math.ceil((1 - own.deniedShare()) * cores * ENDS_A_CORE_SECOND);
+      return new Verdict(true, shareToShed(own), Math.min(granted, affordable));
     }
     roundsSinceShedding = Math.min(ROUNDS_OF_REFUSAL_AFTERWARDS, roundsSinceShedding + 1);
     boolean isLasting = roundsPressed == ROUNDS_TO_REFUSE && (own.isSlow() || couldShed);

@@ -7,6 +7,7 @@ import dev.troupe.tidewire.chat.forwarder.SignInQueue;
 import dev.troupe.topics.Lateness;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -52,6 +53,9 @@ public final class Guard {
 
   /** What the last {@link #sendAway} has left to the next. */
   private double partOfAClient;
+
+  /** It goes round, or those who have only just come would be the first to go. */
+  private int nextLot;
 
   /** Those whose clients still have time to be signed in again. For the thread that looks. */
   private final Queue<Lapse> recent = new ArrayDeque<>();
@@ -111,13 +115,14 @@ public final class Guard {
     double due = share * all + partOfAClient;
     partOfAClient = due % 1;
     int wanted = Math.min(Math.min(most, all), (int) due);
-    int lots = 0;
-    for (int drawn = 0; drawn < wanted; lots++) {
-      drawn += ofLot[lots];
+    var drawn = new BitSet();
+    for (int left = wanted; left > 0; nextLot = (nextLot + 1) % WatchedClient.LOTS) {
+      drawn.set(nextLot);
+      left -= ofLot[nextLot];
     }
     int sent = 0;
     for (WatchedClient client : clients.values()) {
-      if (sent < most && client.lot() < lots && !client.isSentAway()) {
+      if (sent < most && drawn.get(client.lot()) && !client.isSentAway()) {
         client.sendAway();
         sent++;
       }

@@ -14,14 +14,19 @@ class SheddingTest {
   private static final Strain OVERLOADED = new Strain(3000, 0, 0, 0);
   private static final Strain STARVED = new Strain(150, 0, 0.5, 0);
 
-  private final Shedding shedding = new Shedding();
+  private final Shedding shedding = new Shedding(1);
 
   @Test
   void aNodeThatStaysBehindRefusesSignInsAndThenShedsWhatItIsGranted() {
-    List<Verdict> verdicts = rounds(3, OVERLOADED, CALM, CALM);
+    List<Verdict> verdicts = rounds(3, OVERLOADED, CALM, OVERLOADED);
 
     assertThat(verdicts).map(Verdict::refuses).containsExactly(false, true, true);
-    assertThat(verdicts).map(Verdict::most).containsExactly(0, 0, 2 * Shedding.room(CALM, 0, 1));
+    assertThat(verdicts).map(Verdict::most).containsExactly(0, 0, shedding.room(CALM, 0));
+  }
+
+  @Test
+  void itSpendsOnlyATenthOfTheCoresThatItHasOnEndingSessions() {
+    assertThat(rounds(3, STARVED, CALM, CALM, CALM).getLast().most()).isEqualTo(300);
   }
 
   @Test
@@ -105,7 +110,7 @@ class SheddingTest {
   private List<Verdict> rounds(int count, Strain own, Strain... peers) {
     List<Vacancy> rooms =
         Arrays.stream(peers)
-            .map(it -> new Vacancy(it.waitMillis(), Shedding.room(it, own.idleShareToBeat(), 1)))
+            .map(it -> new Vacancy(it.waitMillis(), shedding.room(it, own.idleShareToBeat())))
             .toList();
     return IntStream.range(0, count)
         .mapToObj(_ -> shedding.onRound(own, rooms, peers.length))
