@@ -138,12 +138,12 @@ public final class RelayKind {
 
   /**
    * The same for the answer to a probe. A lapsed node's readers have mail for many turns, so there
-   * it waits as long as that has. A busy topic whose readers are mostly here then slows down.
+   * it waits for as long as makes a lapse. A busy topic whose readers are mostly here then slows
+   * down.
    */
   void afterReadersMail(Runnable task) {
     if (table.lateness.hasLapsed()) {
-      long wait = Math.min(table.lateness.backlog().toNanos(), TopicTiming.LAPSE_AFTER);
-      var _ = engine.clock().after(wait, () -> afterReadersTurns(task));
+      var _ = engine.clock().after(TopicTiming.LAPSE_AFTER, () -> afterReadersTurns(task));
     } else {
       afterReadersTurns(task);
     }
