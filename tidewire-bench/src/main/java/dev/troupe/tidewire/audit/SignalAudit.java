@@ -169,6 +169,7 @@ final class SignalAudit {
     int node = live.seat().node();
     if (cause == Cause.MAILBOX_OVERFLOW
         || cause == Cause.PLANNED_CRASH
+        || cause == Cause.SENT_AWAY // It tells of no fault. A post that it follows is still timed.
         || live.seat().slow()
         || explanations.lastAwake(node, told) < told) {
       return;
