@@ -27,7 +27,10 @@ final class Shedding {
   /** The survivors of a death catch up within so many rounds of each other. */
   private static final int ROUNDS_TO_SHED = 3;
 
-  /** Otherwise new clients would fill the room that it has just made, and be sent away in turn. */
+  /**
+   * Otherwise new clients would fill the room that it has just made, and be sent away in turn. They
+   * count from when it has idle cores again.
+   */
   private static final int ROUNDS_OF_REFUSAL_AFTERWARDS = 5;
 
   /** A peer that keeps a client waiting for less is better off, whatever this node's wait. */
@@ -92,7 +95,9 @@ final class Shedding {
       int affordable = (int) Math.ceil((1 - own.deniedShare()) * cores * ENDS_A_CORE_SECOND);
       return new Verdict(true, shareToShed(own), Math.min(granted, affordable));
     }
-    roundsSinceShedding = Math.min(ROUNDS_OF_REFUSAL_AFTERWARDS, roundsSinceShedding + 1);
+    if (hasShedLately()) {
+      roundsSinceShedding = own.isSqueezed() ? 0 : roundsSinceShedding + 1;
+    }
     boolean isLasting = roundsPressed == ROUNDS_TO_REFUSE && (own.isSlow() || couldShed);
     return isAlone && (isLasting || hasShedLately()) ? new Verdict(true, 0, 0) : Verdict.CARRY_ON;
   }

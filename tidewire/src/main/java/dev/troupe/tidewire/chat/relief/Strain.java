@@ -25,6 +25,11 @@ public record Strain(long backlogMillis, long signInMillis, double deniedShare, 
         >= (deniedShare >= STARVED_FROM ? BEHIND_IF_STARVED_MILLIS : BEHIND_MILLIS);
   }
 
+  /** Whether others have much of its cores, and hardly any are idle. */
+  boolean isSqueezed() {
+    return deniedShare >= STARVED_FROM && idleShare < STARVED_FROM;
+  }
+
   /** Whether it has reason to ask how the others fare. */
   boolean isPressed() {
     return isBehind() || isSlow();

@@ -96,6 +96,14 @@ class SheddingTest {
   }
 
   @Test
+  void butNotWhileItOnlyJustKeepsUp() {
+    rounds(5, STARVED, CALM, CALM);
+
+    assertThat(rounds(60, new Strain(20, 0, 0.5, 0.05), CALM, CALM))
+        .containsOnly(new Verdict(true, 0, 0));
+  }
+
+  @Test
   void theNodeThatIsBestOffNeverRefuses() {
     var random = new Random(1);
     for (int run = 0; run < 1000; run++) {
