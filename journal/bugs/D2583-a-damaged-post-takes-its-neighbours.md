@@ -6,6 +6,12 @@
 
 **Cause.** A run has one checksum, and is wiped whole.
 
-**Why it is open.** [A fix](../../experiments/block-sums/README.md) has been built, but it needs a new folder format.
+**Fix.** Each block of a run has a checksum at the end of the run's extent (`BlockSums`). They are read only once the extent's own has failed. The sound blocks are then written anew, and only the others become gaps. So neighbours that have changed on different disks are all kept, too.
 
-**Test.** `OpenBugsTest#aDamagedPostTakesNoNeighboursWithIt` is marked. It runs the case `open/silent-hole` on real nodes.
+It was thought to need a new folder format, and does not: 0.1.0 checks the whole extent, and reads only the payloads at its start. Its own tests of the store pass over runs with sums.
+
+**Test.** `ChangedBitsStoriesTest#aPostWithNoSoundCopyGoesAloneAndStaysOnRecordUntilAccepted`, `VolumesTest#aChangedBitCostsOnlyItsOwnBlock`, and the case `disks/silent-hole`.
+
+**Cost.** Four bytes and one more CRC32C for each block, when it is sealed. That was not measured.
+
+**What is left.** The posts of one commit are one block, and go together. Runs that 0.1.0 wrote have no sums.

@@ -16,4 +16,4 @@
 
 **The first fix had two holes,** which a model's test of restores on real nodes found. After a restore, a gap of the earlier era is expected, so it was recorded only if the home knew of damage. That knowledge was in memory, and came a second after the start, so a repair could give the gap up first: three nodes without their volumes lost 54 of 60 posts while `status` was well. A restart forgot it too. Now the batch that discards a run also writes a row `d`, which stays until the log is whole. That costs one read of a row for each repair, and 0.1.0 ignores the row. To set the store aside again would have lost sound posts. Second, a backup without its volumes passed for sound, since no store was set aside. Now short volumes at that start, or a lost post on record, count against it. The tests are `ChangedBitsStoriesTest#volumesThatGoMissingLongAfterARestoreAreOnRecord` and `aBackupWithoutItsVolumesIsSeenToBeDamaged`.
 
-**What is left.** Each node keeps its own list, of 100 gaps at most, and logs the rest. And a run of about 32 kB has one checksum, so the post's neighbours still go with it. A checksum for each block, at the end of the run's extent, [was built](../../experiments/block-sums), and kept all but the damaged post in the case `silent-hole`. It changes the layout of volumes, so it has to wait for a new folder format. CRC32C could locate one changed bit without that, but would also "mend" about one in 10,000 larger faults into a wrong text.
+**What is left.** Each node keeps its own list, of 100 gaps at most, and logs the rest. A run of about 32 kB had one checksum, so the post's neighbours went with it until [D2583](D2583-a-damaged-post-takes-its-neighbours.md). CRC32C could locate one changed bit without more sums, but would also "mend" about one in 10,000 larger faults into a wrong text.

@@ -469,8 +469,8 @@ public final class Blocks {
   }
 
   /**
-   * The first filed block with records in the range, and those that follow it without a gap. A
-   * damaged run on its way becomes a gap.
+   * The first filed block with records in the range, and those that follow it without a gap. The
+   * damaged blocks of a run on its way become gaps.
    */
   List<Block> consecutive(LogSlot slot, long after, long through, int enoughBytes, Detail detail) {
     List<Block> found = new ArrayList<>();

@@ -6,6 +6,7 @@ import dev.troupe.log.wire.Buffers;
 import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.disk.Volumes;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,7 +15,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,13 +89,13 @@ final class Payloads {
     changed.add(open);
     draft.onTouched(length);
     return new Extent(
-        open.number, open.size + from, length, checksum(unwritten.array(), from, length));
+        open.number, open.size + from, length, Extent.checksumOf(unwritten.array(), from, length));
   }
 
   /** Null if its bytes have changed on the disk. */
   @Nullable ByteBuffer read(Extent extent) {
     byte[] bytes = readUnchecked(extent);
-    if (checksum(bytes, 0, bytes.length) == extent.checksum()) {
+    if (extent.matches(bytes)) {
       return ByteBuffer.wrap(bytes);
     }
     if (++changedExtents > MOST_CHANGED_EXTENTS) {
@@ -107,19 +107,32 @@ final class Payloads {
 
   byte[] readUnchecked(Extent extent) {
     draft.onTouched(extent.length());
+    if (extent.length() == 0) {
+      return new byte[0];
+    }
     if (open != null && extent.volume() == open.number && extent.offset() > open.size) {
       var copy = new byte[extent.length()];
       unwritten.get(extent.offset() - open.size, copy);
       return copy;
     }
-    return files.read(extent.volume(), extent.range());
+    int there = bytesThere(extent);
+    if (there == extent.length()) {
+      return files.read(extent.volume(), extent.range());
+    }
+    var start = new Volumes.Range(extent.offset(), there);
+    return Arrays.copyOf(
+        there == 0 ? new byte[0] : files.read(extent.volume(), start), extent.length());
   }
 
-  /** Whether it ends beyond the file of one of these volumes. */
+  /** Whether it ends beyond one of these volumes' files. The rest then reads as zeros. */
   boolean isCutOff(Extent extent) {
-    return volumes.get(extent.volume()) instanceof Volume it
-        && extent.offset() + extent.length() > it.size - it.missingBytes
-        && it.missingBytes > 0;
+    return bytesThere(extent) < extent.length();
+  }
+
+  private int bytesThere(Extent extent) {
+    return volumes.get(extent.volume()) instanceof Volume it && it.missingBytes > 0
+        ? Math.clamp(it.size - it.missingBytes - extent.offset(), 0, extent.length())
+        : extent.length();
   }
 
   static StorageException damaged(int volume, String why) {
@@ -186,11 +199,5 @@ final class Payloads {
     open = open != null && open.size < files.volumeBytes() ? open : null;
     changed.forEach(volume -> draft.put(LogLayout.volumeKey(volume.number), volume.row()));
     changed.clear();
-  }
-
-  private static int checksum(byte[] bytes, int from, int length) {
-    var sum = new CRC32C();
-    sum.update(bytes, from, length);
-    return (int) sum.getValue();
   }
 }

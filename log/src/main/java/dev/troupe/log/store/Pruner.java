@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Deletes those of one stripe's {@link Blocks} that have expired, or are no longer wanted here. */
@@ -279,7 +280,7 @@ final class Pruner {
           if (offset > slot.floor && runs.outlinesOf(row).getFirst().last() <= offset) {
             List<Block> blocks = runs.blocksOf(row);
             if (blocks.isEmpty()) {
-              runs.discard(slot, key, row);
+              runs.discard(slot, key, row, offset, UnaryOperator.identity());
               return;
             }
             blocks.stream()

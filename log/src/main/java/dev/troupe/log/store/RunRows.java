@@ -1,13 +1,17 @@
 package dev.troupe.log.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.troupe.log.store.Blocks.Gapped;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Detail;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +54,7 @@ final class RunRows {
     ByteBuffer out = payloads.begin(key, run.position());
     int from = out.position();
     RunOutline.split(run, outline.begin(mostBytes), out);
+    BlockSums.put(key, run, out);
     count(key, run.position());
     return put(key, header(payloads.end(key, from), run.position(), mostBytes).putAll(outline));
   }
@@ -86,20 +91,38 @@ final class RunRows {
     return payloads.read(extent) instanceof ByteBuffer read ? RunOutline.join(in, read) : List.of();
   }
 
-  /** Leaves a gap in place of a damaged run, for a repair to fill. The slot must be written. */
+  /**
+   * Keeps the sound blocks of a damaged run, and leaves gaps in place of the others, for a repair
+   * to fill. The slot must be written.
+   */
   void discard(LogSlot slot, byte[] key, byte[] stored) {
-    List<Block> lost = outlinesOf(stored);
-    LOG.error(
-        "The messages {} to {} of {} have changed on this disk, so they are fetched again from another node",
-        lost.getFirst().after() + 1,
-        lost.getLast().last(),
-        UTF_8.decode(slot.name.asBuffer()));
+    discard(slot, key, stored, Long.MAX_VALUE, UnaryOperator.identity());
+  }
+
+  /** The same, but it keeps only those up to an offset, and gives them their images. */
+  void discard(LogSlot slot, byte[] key, byte[] stored, long through, UnaryOperator<Block> change) {
+    var in = new PackedInput(stored, 0);
+    Extent extent = requireNonNull(extentIn(in));
+    var _ = in.getPacked();
+    var bytes = ByteBuffer.wrap(payloads.readUnchecked(extent));
+    List<Block> lost = RunOutline.join(in, bytes);
+    Set<Block> sound = new LinkedHashSet<>(BlockSums.soundOf(key, lost, extent, bytes));
+    Predicate<Block> isWanted = it -> it.last() > slot.floor && it.last() <= through;
+    lost.removeIf(isWanted.negate().or(sound::contains));
     slot.onRunChanging(key);
     delete(key, stored, Discarding.DROPPED);
-    slot.whole = Math.min(slot.whole, Math.max(slot.floor, lost.getFirst().after()));
-    long through = Math.max(damagedThrough(slot), lost.getLast().last());
-    draft.put(LogLayout.damageKey(slot.shard, slot.name), LogLayout.rowOf(through));
-    gapped.add(new Gapped(slot.shard, slot.name));
+    addInRuns(slot, sound.stream().filter(isWanted).map(change).toList());
+    if (!lost.isEmpty()) {
+      LOG.error(
+          "Messages from {} to {} of {} have changed on this disk, so they are fetched again from another node",
+          lost.getFirst().after() + 1,
+          lost.getLast().last(),
+          UTF_8.decode(slot.name.asBuffer()));
+      slot.whole = Math.min(slot.whole, Math.max(slot.floor, lost.getFirst().after()));
+      long damaged = Math.max(damagedThrough(slot), lost.getLast().last());
+      draft.put(LogLayout.damageKey(slot.shard, slot.name), LogLayout.rowOf(damaged));
+      gapped.add(new Gapped(slot.shard, slot.name));
+    }
   }
 
   /** The end of the highest run that was discarded since the log was last whole, or 0. */
@@ -173,7 +196,7 @@ final class RunRows {
     List<Block> old = blocksOf(stored);
     List<Block> next = old.stream().map(change).toList();
     if (old.isEmpty()) {
-      discard(slot, key, stored);
+      discard(slot, key, stored, Long.MAX_VALUE, change);
     } else if (!next.equals(old)) {
       delete(key, stored, Discarding.ERASED);
       addInRuns(slot, next.stream().filter(it -> it.last() > slot.floor).toList());
@@ -183,9 +206,12 @@ final class RunRows {
   /** The blocks must lie above the floor, since nobody looks for a run below it. */
   private void addInRuns(LogSlot slot, List<Block> blocks) {
     for (int from = 0, to = 0; from < blocks.size(); from = to) {
-      for (long bytes = 0; to < blocks.size() && bytes < Blocks.RUN_BYTES; to++) {
-        bytes += blocks.get(to).weight();
-      }
+      long bytes = 0;
+      do {
+        bytes += blocks.get(to++).weight();
+      } while (to < blocks.size()
+          && bytes < Blocks.RUN_BYTES
+          && blocks.get(to).after() == blocks.get(to - 1).last());
       byte[] key = LogLayout.runKey(slot.shard, slot.name, blocks.get(to - 1).last());
       deleteIfPresent(key);
       add(key, plain(blocks.subList(from, to)));

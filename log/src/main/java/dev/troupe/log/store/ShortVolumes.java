@@ -7,7 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Mends the volumes of one stripe that an opening has found missing or too short. The runs that
+ * Mends the volumes of one stripe that an opening has found missing or too short. The blocks that
  * they lack become gaps, for repairs to fill.
  *
  * <p><b>Invariant:</b> a file gets its length back only once that is synced. So after a crash the

@@ -14,7 +14,6 @@ import dev.troupe.state.disk.Segments;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.disk.Volumes;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -46,10 +45,25 @@ class ChangedBitsStoriesTest extends RecordsStories {
   }
 
   /** D2662. */
+  @Test
+  void neighboursThatHaveChangedOnDifferentDisksAreAllKept() {
+    HeldLog log = longLog();
+
+    for (int node = 0; node < 3; node++) {
+      spoil(cluster.machine(node), 150 + node);
+    }
+
+    assertThat(read(cluster.machine(0), log.tip())).isEqualTo(numbers(1, POSTS));
+    simulation.runFor(ofSeconds(10));
+    assertThat(lostRecords()).isEmpty();
+  }
+
+  /** D2662. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aPostWithNoSoundCopyStaysOnRecordUntilAccepted(boolean isOneDiskReplaced) {
+  void aPostWithNoSoundCopyGoesAloneAndStaysOnRecordUntilAccepted(boolean isOneDiskReplaced) {
     HeldLog log = longLog();
+    List<Long> others = numbers(1, POSTS).stream().filter(it -> it != 150).toList();
 
     simulation.machines().forEach(it -> spoil(it, 150));
     if (isOneDiskReplaced) {
@@ -59,15 +73,11 @@ class ChangedBitsStoriesTest extends RecordsStories {
       cluster.awaitReady();
     }
 
-    List<Long> lost = new ArrayList<>(numbers(1, POSTS));
-    lost.removeAll(read(cluster.machine(0), log.tip()));
-    assertThat(lost).contains(150L).hasSizeLessThan(40);
+    assertThat(read(cluster.machine(0), log.tip())).isEqualTo(others);
     simulation.runFor(ofSeconds(10));
     post(log, 1, 1);
     restartAll();
-    assertThat(lostRecords())
-        .containsOnly(
-            "room/lobby at %d to %d".formatted(START + lost.getFirst(), START + lost.getLast()));
+    assertThat(lostRecords()).containsOnly("room/lobby at " + (START + 150));
 
     simulation.machines().forEach(it -> it.node().part(LogService.class).acceptLostRecords());
     simulation.runFor(ofSeconds(1));

@@ -107,7 +107,7 @@ class VolumesTest {
 
   /** D2661. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 5_000, 100_000, Integer.MAX_VALUE})
+  @ValueSource(ints = {5_000, 100_000, Integer.MAX_VALUE})
   void whatAShortOrMissingVolumeLacksIsAGapFromTheOpeningOn(int lostBytes) throws IOException {
     post(BRIEF, 100);
     restart();
@@ -133,6 +133,18 @@ class VolumesTest {
     restart();
     assertThat(read(LASTING)).isEqualTo(all);
     assertThat(read(BRIEF)).isEqualTo(Histories.blocksThrough(BRIEF, 100));
+  }
+
+  /** D2661. */
+  @Test
+  void aVolumeThatLacksOnlySomeChecksumsLosesNothing() throws IOException {
+    post(LASTING, 100);
+    shorten("volume-1", 3);
+
+    restart();
+
+    assertThat(entries().blocks().takeGapped()).isEmpty();
+    assertThat(read(LASTING)).isEqualTo(Histories.blocksThrough(LASTING, 100));
   }
 
   private void shorten(String volume, int lostBytes) throws IOException {
@@ -161,26 +173,63 @@ class VolumesTest {
     assertThat(read(LASTING)).isEqualTo(Histories.blocksThrough(LASTING, 500));
   }
 
+  /** D2662. */
+  @ParameterizedTest
+  @ValueSource(strings = {"read", "rewritten"})
+  void aChangedBitCostsOnlyItsOwnBlock(String use) throws IOException {
+    post(LASTING, 500);
+    flipABitOf(LASTING, 250);
+    restart();
+    var expected = new ArrayList<>(Histories.blocksThrough(LASTING, 500));
+    if (use.equals("rewritten")) {
+      blank(LASTING, 249);
+      expected.set(248, expected.get(248).withoutPayloads());
+    }
+    expected.remove(249);
+
+    assertThat(read(LASTING)).isEqualTo(expected);
+    Fetch gap = requireNonNull(entries().blocks().lackOf(0, LASTING).gap());
+    assertThat(List.of(gap.after(), gap.through())).containsExactly(249L, 250L);
+  }
+
+  /** D2662. Each block has its sum, but those are of another log. */
+  @Test
+  void theBytesOfAnotherRunDoNotPassForSoundBlocks() throws IOException {
+    post(LASTING, 20);
+    restart();
+    post(BRIEF, 20);
+    byte[] own = Files.readAllBytes(logs.resolve("volume-1"));
+    byte[] other = Files.readAllBytes(logs.resolve("volume-2"));
+    int label = Payloads.LABEL_BYTES + LogLayout.runKey(0, BRIEF, 0).length;
+    System.arraycopy(other, label, own, own.length - other.length + label, other.length - label);
+    Files.write(logs.resolve("volume-1"), own);
+    restart();
+
+    assertThat(read(LASTING)).isSubsetOf(Histories.blocksThrough(LASTING, 20)).hasSizeLessThan(3);
+  }
+
   /** D2030. */
   @ParameterizedTest
   @ValueSource(strings = {"read", "rewritten", "moved"})
   void aRunWithAChangedBitBecomesAGapThatCanBeFilled(String use) throws IOException {
     post(BRIEF, 5_000);
     post(LASTING, 500);
-    flipABitOf(LASTING, 250);
+    byte[] spoilt = flipABitOf(LASTING, 250);
     restart();
+    var all = new ArrayList<>(Histories.blocksThrough(LASTING, 500));
     if (use.equals("rewritten")) {
       blank(LASTING, 251);
+      all.set(250, all.get(250).withoutPayloads());
     } else if (use.equals("moved")) {
       expireTheBriefOne();
       tidy(NOW);
     }
-    List<Block> all = Histories.blocksThrough(LASTING, 500);
 
     assertThat(read(LASTING)).isSubsetOf(all).doesNotContain(all.get(249)).hasSizeGreaterThan(380);
     assertThat(entries().blocks().takeGapped()).containsExactly(new Blocks.Gapped(0, LASTING));
     tidy(NOW);
-    assertThat(filesWith(LASTING, 251)).isEmpty();
+    assertThat(filesWith(LASTING, 251)).hasSize(use.equals("rewritten") ? 0 : 1);
+    assertThat(filesWith(spoilt)).isEmpty();
 
     restart();
     Fetch gap = requireNonNull(entries().blocks().lackOf(0, LASTING).gap());
@@ -206,12 +255,16 @@ class VolumesTest {
         .isInstanceOfSatisfying(StorageException.class, it -> assertThat(it.isDamaged()).isTrue());
   }
 
-  private void flipABitOf(Bytes name, long offset) throws IOException {
+  /** Returns the payload as it is then. */
+  private byte[] flipABitOf(Bytes name, long offset) throws IOException {
     Path volume = logs.resolve(filesWith(name, offset).getFirst());
     byte[] bytes = Files.readAllBytes(volume);
     bytes[new String(bytes, ISO_8859_1).indexOf(new String(payload(name, offset), ISO_8859_1))] ^=
         1;
     Files.write(volume, bytes);
+    byte[] spoilt = payload(name, offset);
+    spoilt[0] ^= 1;
+    return spoilt;
   }
 
   @Test
@@ -411,9 +464,13 @@ class VolumesTest {
     return payload;
   }
 
-  /** The journal has tests of its own for that. */
   private List<String> filesWith(Bytes name, long offset) throws IOException {
-    String text = new String(payload(name, offset), ISO_8859_1);
+    return filesWith(payload(name, offset));
+  }
+
+  /** The journal has tests of its own for that. */
+  private List<String> filesWith(byte[] payload) throws IOException {
+    String text = new String(payload, ISO_8859_1);
     List<String> found = new ArrayList<>();
     try (var files = Files.newDirectoryStream(logs, "{volume-*,*.sst,*.log,*.blob}")) {
       for (Path file : files) {

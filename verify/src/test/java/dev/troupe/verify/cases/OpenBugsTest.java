@@ -14,13 +14,6 @@ import org.junit.jupiter.api.Test;
 class OpenBugsTest {
   @Test
   @Cores(2)
-  @KnownBug(value = "D2583", race = true)
-  void aDamagedPostTakesNoNeighboursWithIt() {
-    assertPasses("open/silent-hole");
-  }
-
-  @Test
-  @Cores(2)
   @KnownBug(value = "D2585", race = true)
   void aWithdrawalOnFullDisksLeavesItsTopicReadable() {
     assertPasses("open/full-disks-and-a-withdrawal");

@@ -1,0 +1,21 @@
+"""Bits that change in the volumes of the logs."""
+from rig.store import *
+FINDS = ['silent-hole']
+def spoil(x, v):
+    """Flips one bit of a text wherever a volume has it. Returns how often."""
+    count = 0
+    for f in glob.glob(x.data + '/logs/volume-*'):
+        with open(f, 'r+b') as o:
+            for m in re.finditer(f'TEXT{v}END'.encode(), o.read()): o.seek(m.end() + 5); b = o.read(1)[0]; o.seek(m.end() + 5); o.write(bytes([b ^ 1])); count += 1
+    return count
+def silent_hole(r, control):
+    """One bit of a post changes on two disks, and later the third is replaced. In the control it changes on one."""
+    ns = r.up(5); sent = sealed_history(r, ['t'], 30, 10_000)['t']; v = sent[14]; homes = [x for x in ns if in_volumes(x, v)]; assert len(homes) == 3
+    for x in homes[:1 if control else 2]: assert spoil(x, v); log('one bit of post 15 changes on', x.name)
+    x = homes[2]; log(r.said()); x.kill(); x.wipe(); log(x.name, 'gets a new disk'); assert r.start([x]) and r.well(90); time.sleep(5)
+    page = r.read('history', 't'); missing = [i + 1 for i, v in enumerate(sent) if v not in posts(page)]
+    log('history lacks the posts', missing, 'and says lost:', page['lost'], 'expired:', page['expired']); r.errors(); said = r.said(); log(said)
+    if not missing: return 'All is well' not in said
+    if control or missing != [15] or not page['lost'] or 'ARE LOST' not in said: return True
+    each(Node.term, ns); assert r.start(ns) and r.well(90); said = r.said(); log('after a restart of all,', said); r.must('post', 't', next(r.ids))
+    return 'ARE LOST' not in said or r.troupe('accept-loss', at=ns[0])[0] != 0 or not r.well(30, quiet=True)
