@@ -6,19 +6,21 @@ import static org.awaitility.Awaitility.await;
 
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.topics.Position;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** W2612. A session that lives does not show that its client gets anything. */
 class BrokenLinkTest {
-  private final Queue<String> pushed = new ConcurrentLinkedQueue<>();
+  private final Map<Position, CompletableFuture<List<String>>> pushed = new ConcurrentHashMap<>();
   private final AtomicInteger failuresLeft = new AtomicInteger(1);
 
   @Test
@@ -27,18 +29,28 @@ class BrokenLinkTest {
     try (Node node =
         Node.builder().unsafeSingleCopy().dataFolder(folder).messages(messages).start()) {
       var chat = new Chat(node.awaitReady(PATIENCE), RestartLimit.DEFAULT, Chat.KEEP_POSTS, push());
-      var ada = new Person(chat, "ada", "hall");
-      var bob = new Person(chat, "bob", "hall");
-      var _ = new Person(chat, "cy", "hall");
+      List.of("ada", "bob", "cy").forEach(user -> chat.enroll(user, "hall").join());
+      var ada = new Person(chat, "ada");
+      var bob = new Person(chat, "bob");
+      var _ = new Person(chat, "cy");
       await().atMost(PATIENCE).until(() -> chat.sessionsNotYetPresent() == 0);
-      await().atMost(PATIENCE).until(() -> bob.positions.containsKey("hall"));
       ada.connected = CompletableFuture::new;
 
-      assertThat(bob.say("hall", "hello")).isInstanceOf(Notice.Accepted.class);
-
-      await().atMost(PATIENCE).until(() -> !pushed.isEmpty());
-      assertThat(pushed).containsOnly("ada");
+      // A node that is slow to vouch for its sessions has all of them told of, which is allowed.
+      await()
+          .atMost(PATIENCE.multipliedBy(2))
+          .untilAsserted(() -> assertThat(pushedForAPostBy(bob)).containsOnly("ada"));
     }
+  }
+
+  private List<String> pushedForAPostBy(Person author) throws Exception {
+    return author.say("hall", "hello") instanceof Notice.Accepted accepted
+        ? pushedFor(accepted.position()).get(PATIENCE.toSeconds(), TimeUnit.SECONDS)
+        : List.of();
+  }
+
+  private CompletableFuture<List<String>> pushedFor(Position post) {
+    return pushed.computeIfAbsent(post, _ -> new CompletableFuture<>());
   }
 
   private Hooks push() {
@@ -54,6 +66,8 @@ class BrokenLinkTest {
     if (failuresLeft.getAndDecrement() > 0) {
       throw new IllegalStateException("The backend is down");
     }
-    all.forEach(missed -> pushed.addAll(missed.users()));
+    for (Missed missed : all) {
+      missed.posts().forEach(post -> pushedFor(post.position()).complete(missed.users()));
+    }
   }
 }

@@ -45,7 +45,7 @@ class LostNoticeOfAMarkTest {
                   ? failedFuture(new StateUnavailableException("No home"))
                   : real.call();
       var chat = new Chat(readingPresenceBy(read, node.awaitReady(PATIENCE)), RestartLimit.DEFAULT);
-      Person laptop = watching(new Person(chat, "ada", "hall"));
+      Person laptop = watching(chat);
       Position post = postBy(laptop);
 
       chat.parts().readMarks().mark("ada", "hall", post, null).join();
@@ -68,8 +68,8 @@ class LostNoticeOfAMarkTest {
             real -> withListsThatHang((State) real.call()));
     var writer = new Chat(mute, RestartLimit.DEFAULT).parts().readMarks();
     chats.getFirst().room("hall").start(Placement.NEAR_CALLER).join();
-    var _ = new Person(chats.get(1), "bob", "hall");
-    Person laptop = watching(new Person(chats.getFirst(), "ada", "hall"));
+    chats.get(1).enroll("bob", "hall").join();
+    Person laptop = watching(chats.getFirst());
     laptop.insist(List.of("hall"), Request.Listen::new);
     Position post = postBy(laptop);
     writer.mark("ada", "hall", post, null).join();
@@ -85,14 +85,20 @@ class LostNoticeOfAMarkTest {
         .containsOnly(new Notice.Read("hall", "ada", post), new Notice.Read("hall", "bob", post));
   }
 
-  private static Person watching(Person person) {
+  private static Person watching(Chat chat) {
+    chat.enroll("ada", "hall").join();
+    var person = new Person(chat, "ada");
+    await().atMost(PATIENCE).until(() -> person.positions.containsKey("hall"));
     person.insist(List.of("any"), (tag, _) -> new Request.WatchReads(tag));
     return person;
   }
 
   private static Position postBy(Person person) {
-    await().atMost(PATIENCE).until(() -> person.positions.containsKey("hall"));
-    return ((Notice.Accepted) person.say("hall", "hello")).position();
+    Notice.Answer answer =
+        await()
+            .atMost(PATIENCE)
+            .until(() -> person.say("hall", "hello"), Notice.Accepted.class::isInstance);
+    return ((Notice.Accepted) answer).position();
   }
 
   private static Node readingPresenceBy(Detour.Change read, Node node) {

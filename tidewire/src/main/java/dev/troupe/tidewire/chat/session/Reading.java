@@ -68,6 +68,9 @@ final class Reading {
   /** Marks name members, so they are for those who may list the room. */
   private final Map<String, Right> mayList = HashMap.newHashMap(1);
 
+  /** By room, the offset of the furthest mark that the client has made itself, and so knows. */
+  private final Map<String, Long> made = HashMap.newHashMap(1);
+
   /** A client that has not asked for {@link Notice.Read} may not know it. */
   private boolean isWatching;
 
@@ -144,7 +147,8 @@ final class Reading {
         chat.readMarks().of(client.user()),
         found -> {
           for (var mark : found.entrySet()) {
-            if (copy.open().containsKey(mark.getKey())) {
+            if (copy.open().containsKey(mark.getKey())
+                && mark.getValue().offset() > made.getOrDefault(mark.getKey(), Long.MIN_VALUE)) {
               client.awaitCapacity();
               tellOwn(mark.getKey(), mark.getValue());
             }
@@ -245,6 +249,10 @@ final class Reading {
   }
 
   private void write(Request.Read request) {
+    if (made.size() >= MOST_OPEN_MARKS) {
+      made.clear();
+    }
+    made.merge(request.room(), request.position().offset(), Math::max);
     self.onComplete(
         client.write(
             () ->
