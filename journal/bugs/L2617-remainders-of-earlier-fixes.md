@@ -1,22 +1,34 @@
 # L2617. Small remainders of earlier fixes
 
-**Found by** a model's reading of the journal.
+**Found by** a model's reading of the journal. Each was what an earlier page said that its fix had left.
 
-**How it shows.** The pages in brackets say what their fixes left. None was checked again.
+**Shown by a test.**
 
-- Values of builds before 0.1.0 can read wrongly: a Kotlin value that was ported to a record (C729), a counter that had wrapped (S61), and the spelling of a map's key after a cut (S48).
-- A client gets a needless gap when an imported membership ends, with `--keep-posts 0` or after a restore (W1040).
-- An add is refused on a side with three nodes while it waits behind its own node's slow removal of that element.
-- A message's time can go back if a topic in memory is lost as the clocks are set back.
-- One user's hundreds of connections can use up a node's watches (W38), or put off its exit by 30 s (W39). Nothing limits the rooms that a user makes.
-- A signal or a deletion that is on its way is not looked at again after its sender's removal (W2490). An edit that was given up can take effect later (W1854).
-- An expired post's edit stays on the disks, and in `scan` and exports, until its notice expires (T2439).
-- A node with an empty disk can join the wrong cluster (C3). A stop takes 80 s on a hung disk (D2). Folders of seven early commits stop the node (D37).
-- Hundreds of busy posters overload a room as they return (L14). Healthy topics wait 4.5 s for a turn (T32).
-- A watcher gets `NO_PROCESS` for the true reason (N101). A send by name takes a few seconds over its 15 (N12).
+| Remainder | State |
+| --- | --- |
+| A deletion on its way outlasts its sender's removal | Mended: [W2881](W2881-a-removed-users-deletion-is-carried-out.md) |
+| So does a signal | Marked: [W2883](W2883-a-removed-users-signal-arrives.md) |
+| An edit that was given up undoes a later one | Marked: [W1854](W1854-a-held-erasure-takes-later-posts.md) |
+| An expired post's edit stays on the disks | Marked: [T2439](T2439-an-edit-outlives-its-post.md) |
+| An empty imported stay gets a gap with `--keep-posts 0` | Marked: [W1040](W1040-an-imported-stay-with-no-post-gets-a-gap.md) |
+| A message's time goes back when a topic in memory is lost | Marked: [T2882](T2882-times-go-back-in-a-lost-topic.md) |
+| Greedy sessions use up a node's watches | Marked: [W38](W38-watches-use-up-a-nodes-subscriptions.md) |
+| Healthy topics wait behind those beyond a cut | Marked: [T32](T32-a-cut-is-told-for-eight-topics-at-a-time.md) |
 
-**Cause.** Each page has it.
+**Read against today's code and manual, and not run.** None of these breaks a promise.
 
-**Why it is open.** Each must first be checked against today's code.
+| Remainder | Why |
+| --- | --- |
+| A send by name takes a few seconds over its 15 ([N12](N12-a-long-stop-hook-drops-messages.md)) | That came of reprieves, which [were deleted](../addressing.md) |
+| A watcher gets `NO_PROCESS` ([N101](N101-a-monitor-in-a-move-fires-no-process.md)) | Only if its monitor arrives after the death, as for any process |
+| An add is refused behind its own node's slow removal | One node's writes to an element keep their order, and the refusal is true and in time |
+| Returning posters overload a room ([L14](L14-a-slow-client-that-recovers-misses-posts-and-crowds-its-room.md)) | Their posts are refused as `overloaded`, which is what that is for |
+| A client puts off an exit by 30 s ([W39](W39-half-closed-sockets-let-a-few-users-lock-a-node.md)), and a hung disk by 80 s ([D2](D2-a-node-on-a-hung-disk-never-exits.md)) | The manual allows a node two minutes |
+| Nothing limits the rooms that a user makes | `mayJoin` does, and the manual says that by default anybody may join any room |
+| An empty node joins the wrong cluster ([C3](C3-a-node-of-another-cluster-makes-nodes-exit.md)) | Only one with the same name, which also trusts its certificate. It has nothing else to tell them apart by |
+| A Kotlin value of format 7 that was ported to a record ([C729](C729-a-changed-value-class-gives-a-wrong-value.md)), and a counter that had wrapped ([S61](S61-a-counter-wraps.md)) | Builds before 0.1.0 stored the same bytes as for a right value. The steps of the upgrade cover both |
 
-**Test.** None.
+**Without a test.** Two are left, and neither has been run again.
+
+- The spelling of a map's key after a cut between two versions of its type is chosen by the traces alone ([S48](S48-a-cleared-field-comes-back-in-a-cut.md)).
+- The folders of seven commits from long before 0.1.0 stop the node ([D37](D37-new-fences-kept-the-old-format-number.md)).

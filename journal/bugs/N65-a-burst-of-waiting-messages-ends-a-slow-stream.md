@@ -39,3 +39,5 @@ A light message waits for the turn of a heavy one that is ahead of it in its lob
 By the code, a sender that is held back for such a queue stays so until all its queues are empty, also one that waits for a look-up.
 
 **The last fix.** A sender is held back once 256 KiB wait in its [outbox](../the-outbox.md), and an entry leaves only when its stream would take a send by pid. `SlowLinkTest#norIfTheirSenderEndsMeanwhile` passes. A crowd of senders can still fill a slow link, as by pid, and so can a process that ends with a large backlog for a name that has just come back into reach.
+
+**Still open.** 300 senders each send 200 KB to a name that has yet to be looked up, and 155 of the rows arrive over a slow link. `SlowLinkTest#norOfACrowdWhoseRowsAllWaitForOneLookUp` is marked.

@@ -11,3 +11,5 @@
 **Test.** `AliasesTest#noneComesBackWhileTheHolderStillWorks`, marked.
 
 **Cost.** None.
+
+**A design that was not built.** After the last try the registered names could stay open until the run has worked off what it then had, and be recalled only then. That ends, and would pass the test. But in a drain the node has a deadline, so a message that now comes back to its sender could instead die in the old mailbox ([N94](N94-a-long-backlog-is-cut-off.md)).

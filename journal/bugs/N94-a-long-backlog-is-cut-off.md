@@ -26,3 +26,5 @@ The longer time did not reach senders by a registered name, which is [N107](N107
 Tidewire's nodes, with 240 clients, exited 0.3 to 0.6 s after each of seven SIGTERMs, and the chat's outside checker passed.
 
 **Still open.** `FinishingWorkTest#aBacklogOutlivesTheCloseOfItsNode` is marked. A node closes after a minute's drain, and 6 of 100 jobs of a second each are never handled.
+
+**Why the mailbox is not simply handed on.** This was read through, and not built. The receiving end is easy, since a successor can take inherited messages as continuations of its start, ahead of its own mailbox. But a mailbox does not know which messages came by name: a cached send is a send by pid, on the wire too. It also has a subscription's events and the entity's own next steps. A successor that has subscribed again would get those events twice, and steps that refer to fields which it never had. So each send by name must first carry a mark, in its frame and its mailbox entry. Then the old run must stop early, and up to 128 MiB must cross within a close's seconds, before the name is released. None of that helps [N97](N97-work-that-needs-answers-by-name-is-cut-off.md), whose job in hand lives in the entity's fields.

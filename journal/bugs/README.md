@@ -93,7 +93,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [S37](S37-closing-many-subscriptions-stalls-a-home.md). When many subscriptions to the entries of one map end, a home stalls
 - [S38](S38-removes-of-two-versions-take-each-others-adds.md). Two versions that remove and add at once remove each other's add
 - [S19](S19-a-crowd-that-publishes-blocks-shared-state.md). A crowd that publishes to a group blocks the thread of shared state
-- [S20](S20-two-queues-count-messages-and-not-bytes.md). What waits for a group's members or for a slow subscription is counted in messages, and not in bytes
+- [S20](S20-two-queues-count-messages-and-not-bytes.md). What waits for a group's members or for a slow subscription is counted in messages, and not in bytes (*open*)
 - [S29](S29-a-damaged-current-is-never-set-aside.md). A store whose file `CURRENT` names a missing manifest is never set aside
 - [S39](S39-small-changes-of-a-large-entry-end-a-subscription.md). Small changes of a large entry end a healthy subscription
 - [S40](S40-a-lens-removes-what-nobody-removed.md). A home that comes back removes a kept process's entries that nobody removed
@@ -216,7 +216,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [N116](N116-a-bystander-misses-the-end-of-a-try.md). A sender misses the end of each try, beside one that is in a hurry
 - [N124](N124-offers-from-every-node-overflow-a-mailbox.md). Offers from every node at once overflow a mailbox
 - [N125](N125-a-closing-heir-gives-a-successor-no-time.md). A closing heir gives a successor no time for its work
-- [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream
+- [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)
 - [N134](N134-one-callback-holds-up-all-others.md). One callback's send by a registered name holds up all other callbacks
 - [N135](N135-a-sender-is-held-back-for-a-name-that-nobody-can-answer.md). A sender is held back for ever where no node could answer
 - [N230](N230-a-cut-off-successor-waits-two-leases.md). A successor beyond a cut waits for two leases
@@ -260,7 +260,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [T29](T29-a-slow-reader-is-live-without-a-post.md). A slow reader is told `Live` while it lacks a message
 - [T30](T30-a-reader-is-left-live-after-an-overtaken-page.md). A reader is left `Live` after the feed has overtaken its page
 - [T31](T31-a-complete-list-names-one-who-has-left.md). A complete list names a subscriber that has left just after its move
-- [T32](T32-a-cut-is-told-for-eight-topics-at-a-time.md). A reader hears of a cut for only eight topics at a time
+- [T32](T32-a-cut-is-told-for-eight-topics-at-a-time.md). A reader hears of a cut for only eight topics at a time (*open*)
 - [T33](T33-a-complete-list-counts-a-mover-twice.md). A complete list counts a subscriber twice that has moved between two answers
 - [T34](T34-a-message-comes-before-the-first-live.md). A reader that begins now gets messages before its first `Live`
 - [T35](T35-equal-local-names-are-counted-once.md). A complete list counts subscribers with the same local name as one
@@ -383,7 +383,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [W45](W45-a-stalled-client-holds-up-its-users-move.md). A client that has stopped reading holds up its user's move, and so its other clients
 - [W46](W46-a-token-is-made-for-another-user.md). `bin/tidewire token` makes a token for another user than the one named
 - [W47](W47-the-demo-page-shuffles-posts.md). In an outage the demo page shuffles its user's posts
-- [W38](W38-watches-use-up-a-nodes-subscriptions.md). Watches use up a node's subscriptions, and other sessions and users crash
+- [W38](W38-watches-use-up-a-nodes-subscriptions.md). Watches use up a node's subscriptions, and other sessions and users crash (*open*)
 - [W48](W48-tokens-are-misread.md). Two users sign in as one, and a token for another audience is accepted
 - [W49](W49-an-expired-token-goes-on-posting.md). A connection goes on posting after its token has expired
 - [W50](W50-a-posts-unknown-field-is-dropped.md). A post is accepted without its unknown field
@@ -646,7 +646,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [S1054](S1054-a-removed-nodes-retention-ends-too-easily.md). A removed node's retention ends too easily
 - [R1055](R1055-a-process-that-fills-the-heap-never-ends.md). A process that fills the heap never ends
 - [N1056](N1056-a-late-watcher-is-not-warned-of-an-end.md). A watcher that comes late is not warned of an end
-- [W1040](W1040-an-imported-stay-with-no-post-gets-a-gap.md). An imported stay in a room with no post gets a gap
+- [W1040](W1040-an-imported-stay-with-no-post-gets-a-gap.md). An imported stay in a room with no post gets a gap (*open*)
 - [C1060](C1060-a-kotlin-default-list-drops-old-messages.md). A Kotlin default of `listOf(a, b)` makes old messages unreadable
 - [W1061](W1061-a-patient-client-posts-twice.md). The JavaScript client posts twice if it outwaits the room's keys
 - [D1062](D1062-spring-closes-the-node-under-awaited-jobs.md). Spring closes the node under jobs that it waits for
@@ -677,6 +677,9 @@ Those marked *open* are not, or not wholly, fixed.
 - [W1220](W1220-a-wrong-clock-hides-a-stay.md). One wrong clock hides a stay from a returning client
 - [W1240](W1240-a-tag-from-the-future-always-matches.md). A tag from the future always matches
 - [W2880](W2880-the-checker-overlooks-an-open-gap.md). The chat's checker overlooks a gap that moves nothing
+- [W2881](W2881-a-removed-users-deletion-is-carried-out.md). A removed user's deletion is carried out after the removal's answer
+- [T2882](T2882-times-go-back-in-a-lost-topic.md). A message's time goes back if a topic in memory is lost as the clocks are set back (*open*)
+- [W2883](W2883-a-removed-users-signal-arrives.md). A removed user's signal arrives after the removal's answer (*open*)
 - [W1221](W1221-an-upgrade-hides-a-removed-stay.md). After an upgrade, a stay that ended by a removal is skipped in silence (*open*)
 - [W1222](W1222-a-gap-at-a-position-of-no-epoch.md). A gap at a position of no epoch makes a durable room seem to change its epoch
 - [W1223](W1223-the-last-posts-of-a-stay-never-come.md). The last posts of a stay never come while agreed reads are stuck
@@ -747,7 +750,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [W1851](W1851-an-erasure-goes-on-after-its-204.md). An erasure goes on after its 204
 - [W1852](W1852-an-erasure-runs-after-a-long-wait.md). An erasure runs after a long wait
 - [W1853](W1853-a-delete-ignores-part-of-its-request.md). A `DELETE` ignores part of its request
-- [W1854](W1854-a-held-erasure-takes-later-posts.md). An erasure that a proxy has held takes later posts
+- [W1854](W1854-a-held-erasure-takes-later-posts.md). An erasure that a proxy has held takes later posts (*open*)
 - [W1855](W1855-a-stranger-stays-by-trickling.md). A stranger stays for 85 minutes by trickling
 - [W2150](W2150-an-erasure-behind-a-balancer-never-ends.md). An erasure behind a balancer never ends
 - [D2151](D2151-a-crowd-of-huge-pages-ends-a-stream.md). A crowd that reads huge messages ends a stream (*open*)
@@ -777,7 +780,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [T2436](T2436-an-older-version-revises-a-newer-message.md). An older version erases a message's new fields, or cannot withdraw it
 - [T2437](T2437-memory-outlasts-a-topics-limits.md). An owner's memory serves posts that no erasure can find
 - [D2438](D2438-a-size-counts-what-is-gone.md). A topic's size counts what was replaced or erased
-- [T2439](T2439-an-edit-outlives-its-post.md). An edit's notice outlives its post
+- [T2439](T2439-an-edit-outlives-its-post.md). An edit's notice outlives its post (*open*)
 - [W2460](W2460-a-late-node-leaves-its-clients-in-silence.md). A late node leaves its clients with neither posts nor a signal (*open*)
 - [W2461](W2461-a-signals-check-blocks-its-session.md). A user who types gets no posts, if `mayPost` blocks
 - [T2462](T2462-an-erased-post-is-replayed.md). An erased post is replayed to a client that connects after the erasure
@@ -851,7 +854,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [L2608](L2608-runs-that-were-never-traced.md). Runs that failed and were never traced (*open*)
 - [L2609](L2609-a-new-cluster-stalls-on-few-cores.md). A new cluster on few cores makes no progress at first (*open*)
 - [L2610](L2610-much-data-makes-a-restart-slow.md). Much data makes a restart of all nodes slow (*open*)
-- [C2611](C2611-bursts-end-streams.md). Bursts that nothing paces end streams or fill the heap (*open*)
+- [C2611](C2611-bursts-end-streams.md). Bursts that nothing paces end streams or fill the heap
 - [W2612](W2612-push-misses-a-member-whose-link-broke.md). Push misses a member whose connection has just broken
 - [D2613](D2613-erased-texts-stay-on-large-disks.md). Erased texts can stay on disk for hours (*open*)
 - [D2614](D2614-a-backup-has-no-manifest.md). A restore from the wrong or uneven copies is called sound

@@ -16,3 +16,5 @@ kept 200 changes of 1 MB, and would have kept 100,000. Either can fill the heap;
 **What is left.** The bounds hold for each group and each subscription, and no budget covers all of a node's together. A group holds its messages for 5 s at most.
 
 **Cost.** Eight bytes for each subscription, and one small object for each change that waits. Not measured.
+
+**Still open.** `HeavyBacklogsTest#allGroupsTogetherHaveABoundToo` is marked.

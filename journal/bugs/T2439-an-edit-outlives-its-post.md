@@ -11,3 +11,5 @@
 **Cost.** A page with the edit of a post below it takes a second, small read.
 
 **What remains.** The disks keep the text until the notice expires or is withdrawn. Edits that 0.1.0 has stored have no empty form, and last as before.
+
+**Still open.** `RevisionsTest#andItsTextLeavesTheDisksWithThatOfItsMessage` is marked.

@@ -15,3 +15,5 @@
 The first fix only asked for each topic's head. Those relays retired during a slow replay, and a cut that began then was told after about 9 s.
 
 **Cost.** A reader's node is attached to each topic in line, and so is sent its messages, for as long as it waits and up to 4 s more. Healthy topics can still wait 4.5 s for their turn.
+
+**Still open.** `ReaderStoriesTest#aHealthyTopicDoesNotWaitBehindThoseBeyondACut` is marked.

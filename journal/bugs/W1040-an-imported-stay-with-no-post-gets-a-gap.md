@@ -17,3 +17,5 @@
 **Test.** `MissedStaysTest#anImportedStayInARoomThatNeverHadAPostHasNoGap` failed before, and the next test keeps the gap for posts that have expired.
 
 **Cost.** A client without a cursor is told nothing of such a stay, so its session reads two empty pages at each sign-in. The gap remains with `--keep-posts 0` and after a restore, where a room cannot rule out that it had posts. An import that a removal has ended gets its gap without a read.
+
+**Still open.** `MissedStaysTest#norHasAnEmptyOneInARoomThatKeepsItsPostsInMemory` is marked.

@@ -18,3 +18,5 @@
 **Cost.** One more round trip. An erasure now goes on without its caller, until its entity has been idle for ten minutes.
 
 **Test.** `LateErasureTest`. `anErasureThatAProxyHasHeldSparesLaterPosts` was marked, and now covers all four erasures, with and without a tag. `soDoesADelayedStepOfAnEarlierRun` holds up each step in turn, and fails with the planted `erasure-out-of-turn`. On real nodes, `conversations/late-erasure` pauses, cuts off and kills the node of a run. Without the entity's vouching, it lost all 150 later posts after the pause and after the cut.
+
+**Still open.** An edit whose first try is held undoes a later edit, and `LateStandingTest#anEditThatWasGivenUpUndoesNoLaterOne` is marked. Its `after` cannot serve as a tag, since a client's two quick edits bring the same one.

@@ -12,4 +12,4 @@
 
 **Cost.** A post has about 25 bytes more between nodes, and its session and its room read the clock. A post that is late, slowly checked or the first to wake its room costs a read of one record. A removal takes one more round trip. It waits until the room or its next owner answers, and for 6.5 s at most.
 
-**What remains.** If a room has no owner for all that time, its next one may find a post on the disks that had its place before the removal. That post comes before all that follow the answer. A post that is in a stalled link through a leave, a removal and a new join still appears. A signal or a deletion that is on its way is not looked at again.
+**What remains.** If a room has no owner for all that time, its next one may find a post on the disks that had its place before the removal. That post comes before all that follow the answer. A post that is in a stalled link through a leave, a removal and a new join still appears. Deletions and signals are [W2881](W2881-a-removed-users-deletion-is-carried-out.md) and [W2883](W2883-a-removed-users-signal-arrives.md).

@@ -13,3 +13,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** One more notice in the protocol, and a future for each watch. A node serves half as many watches. Greedy clients can still have others' watches refused: those beyond ten with 400 connections, and all with 10,000 more. With a full budget, a node has subscriptions for 500,000 users.
+
+**Still open.** A greedy session keeps what it has, so a newcomer gets only its first ten. `WatchBudgetTest#norDoesItKeepOthersFromAsManyAsItHas` is marked. A share for each user would only double the users that it takes, so the cure is to take watches away from the greediest.

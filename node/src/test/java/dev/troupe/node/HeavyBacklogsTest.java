@@ -3,6 +3,7 @@ package dev.troupe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Pid;
 import dev.troupe.state.Kind;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,6 +39,21 @@ class HeavyBacklogsTest {
 
       assertThat(published.stream().filter(it -> !it.isDone()).count()).isBetween(1L, 135L);
       assertThat(published.getLast()).isCompletedExceptionally();
+    }
+  }
+
+  /** The messages are one string here, so the heap does not fill. */
+  @Test
+  @KnownBug("S20")
+  void allGroupsTogetherHaveABoundToo(@TempDir Path folder) {
+    try (Node alone = new InJvmCluster().init(folder, 3).builder("n0").start()) {
+      long refused =
+          IntStream.range(0, 4_000)
+              .mapToObj(it -> alone.state().group("news" + it / 100, String.class).publish(LARGE))
+              .filter(CompletableFuture::isCompletedExceptionally)
+              .count();
+
+      assertThat(refused).as("of 4 GB for 40 groups").isGreaterThan(1_000);
     }
   }
 

@@ -28,6 +28,7 @@ class SlowRecoveryStoriesTest {
       new SimulatedCluster(simulation, ofMinutes(10), this::declare);
   private final List<SlowLink> links = new ArrayList<>();
   private int confirmed;
+  private int started;
 
   /** S768. */
   @Test
@@ -40,7 +41,18 @@ class SlowRecoveryStoriesTest {
     startNewEntitiesAfterADeath(100);
   }
 
-  private void startNewEntitiesAfterADeath(int valueBytes) {
+  /** S768. Openings that were given up again and again would not end in that time. */
+  @Test
+  void theLargeValuesAreAllLoadedWithinAMinute() {
+    dieAfterSaving(200_000);
+    started = 0;
+
+    simulation.runFor(ofSeconds(60));
+
+    assertThat(started).isGreaterThanOrEqualTo(ENTITIES);
+  }
+
+  private void dieAfterSaving(int valueBytes) {
     simulation.start(cluster, 5);
     cluster.awaitReady();
     for (int id = 0; id < ENTITIES; id++) {
@@ -53,6 +65,10 @@ class SlowRecoveryStoriesTest {
     links.forEach(link -> link.limit(BYTES_A_SECOND));
 
     cluster.machine(4).crash();
+  }
+
+  private void startNewEntitiesAfterADeath(int valueBytes) {
+    dieAfterSaving(valueBytes);
     confirmed = 0;
     int added = 40;
     for (int id = 0; id < added; id++) {
@@ -82,6 +98,7 @@ class SlowRecoveryStoriesTest {
 
   /** It saves as many bytes as it is told. */
   private Behavior<Integer> run(Saved<Bytes> value) {
+    started++;
     return (self, size) ->
         self.onComplete(value.save(Bytes.copyOf(new byte[size])), _ -> confirmed++);
   }

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
@@ -138,6 +139,23 @@ class SlowLinkTest {
     var _ = cluster.node(1).kept("producer", "main").stop();
 
     assertThatAllAreHandled(480);
+  }
+
+  @Test
+  @KnownBug("N65")
+  void norOfACrowdWhoseRowsAllWaitForOneLookUp() {
+    perRow = ofMillis(1);
+    start("large");
+    Kept<Row> consumer = cluster.node(1).kept("large", "main");
+    Bytes padding = Bytes.copyOf(new byte[200 << 10]);
+
+    for (int sender = 0; sender < 300; sender++) {
+      var row = new Row(sender, padding);
+      var _ = cluster.spawn(1, _ -> consumer.send(row));
+    }
+
+    cluster.simulation().runFor(ofSeconds(120));
+    assertThat(handled.size()).isEqualTo(300);
   }
 
   private void spreadRows() {

@@ -5,6 +5,7 @@ import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.forwarder.FromUser;
 import dev.troupe.tidewire.stays.Effect;
@@ -216,6 +217,22 @@ class MissedStaysTest {
       tablet.next(Notice.Left.class);
 
       assertThat(tablet.takeHeard()).containsExactly("Gap");
+    }
+  }
+
+  @Test
+  @KnownBug("W1040")
+  void norHasAnEmptyOneInARoomThatKeepsItsPostsInMemory() {
+    try (var brief = new Household(Duration.ZERO, UnaryOperator.identity())) {
+      var tablet = new Person(brief.chat, "ada", laptop.left);
+      brief.close(tablet);
+      Position head = brief.chat.parts().rooms().get(ROOM).head().join();
+      brief.writeUnheard(new Effect.In(ROOM, Stay.LONG_AGO), new Effect.Out(ROOM, head, false));
+
+      tablet.signIn(brief.chat);
+      tablet.next(Notice.Left.class);
+
+      assertThat(tablet.takeHeard()).isEmpty();
     }
   }
 

@@ -4,11 +4,14 @@ import static dev.troupe.tidewire.gateway.Talker.PATIENCE;
 import static dev.troupe.tidewire.gateway.Talker.type;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.ChatTiming;
 import dev.troupe.tidewire.chat.Hooks;
+import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.Rejections;
+import dev.troupe.tidewire.chat.Request;
 import dev.troupe.tidewire.chat.room.Room;
 import dev.troupe.tidewire.chat.room.Standing;
 import dev.troupe.topics.Position;
@@ -70,6 +73,34 @@ class LateStandingTest {
     var old = new Standing("cem", now.version(), now.foundAt() - PATIENCE.toNanos());
 
     assertThat(post(old, "old")).isInstanceOf(Receipt.Accepted.class);
+  }
+
+  /** W2881. */
+  @Test
+  void aDeletionThatWasOnItsWayIsRefusedAfterItsSendersRemoval() {
+    Standing standing = join("fay", "notes");
+    long number = Position.parse(servers.post("notes", "fay", "evidence")).offset();
+    var step =
+        chat.parts().corrections().prepare("fay", new Request.Delete(0, "notes", number), 0).join();
+    chat.backend().removeMember("fay", "notes", PATIENCE).join();
+
+    assertThat(step.take(standing).join()).isInstanceOf(Notice.Refused.class);
+    assertThat(chat.history("notes", null, 1, null).join().messages()).hasSize(1);
+  }
+
+  /** The first edit is one that its sender gave up before the second, and that a proxy has held. */
+  @Test
+  @KnownBug("W1854")
+  void anEditThatWasGivenUpUndoesNoLaterOne() {
+    String position = servers.post("drafts", "gil", "one");
+    String post = "/v1/rooms/drafts/posts/" + Position.parse(position).offset();
+    String held = "{'text':'two','key':'a','after':'" + position + "'}";
+    servers.api.call("PUT", post, "{'text':'three','key':'b','after':'" + position + "'}");
+
+    servers.api.call("PUT", post, held);
+
+    assertThat(servers.api.call("GET", "/v1/rooms/drafts/posts").body().findValuesAsString("text"))
+        .containsExactly("three");
   }
 
   /** W2499. */

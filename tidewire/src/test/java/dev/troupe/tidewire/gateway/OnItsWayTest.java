@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Placement;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.ChatTiming;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -144,6 +146,36 @@ class OnItsWayTest {
 
     dan.answerTo(id);
     assertThat(texts("stalled")).isEqualTo(atTheAnswer);
+  }
+
+  /** The signals of some of the rooms pass node 1. */
+  @Test
+  @KnownBug(value = "W2883", race = true)
+  void norDoesASignal() {
+    String[] rooms = IntStream.range(0, 15).mapToObj(it -> "typing" + it).toArray(String[]::new);
+    Talker nia = servers.signIn(2, "nia", rooms);
+    List.of(rooms).forEach(room -> nia.ask("listen", room));
+    Talker max = servers.signIn(0, "max", rooms);
+    chat.user("max").start(Placement.NEAR_CALLER).join();
+    chat.user("max").moveTo("n3").join();
+    servers.stall(STALL, 0, 1);
+    for (int at = 0; at < rooms.length; at++) {
+      max.send(Map.of("type", "signal", "id", 900 + at, "room", rooms[at], "data", 1));
+    }
+    max.request("'type':'ping'");
+
+    Stream.of(rooms)
+        .map(room -> chat.backend().removeMember("max", room, PATIENCE))
+        .toList()
+        .forEach(CompletableFuture::join);
+    int atTheAnswer = nia.heard("signal").size();
+
+    IntStream.range(0, rooms.length).forEach(at -> max.answerTo(900 + at));
+    List.of(rooms).forEach(room -> chat.backend().signal(room, "host", "2").join());
+    await().atMost(PATIENCE).until(() -> nia.heard("signal").size() >= atTheAnswer + rooms.length);
+    assertThat(
+            nia.heard("signal").stream().skip(atTheAnswer).map(it -> it.path("author").asString()))
+        .containsOnly("host");
   }
 
   /** W2490. The room has its disks, and only the remover's node cannot reach it. */

@@ -81,6 +81,19 @@ class LeasesTest {
     await().atMost(PATIENCE).until(() -> !known.equals(leases.getFirst().grantorOn("n1")));
   }
 
+  /** W2062. An overload can make it overflow again and again. */
+  @Test
+  void andAlsoManyWardensInARow() {
+    hold(1, "ada");
+    for (int deaths = 0; deaths < 7; deaths++) {
+      Pid<?> last = Objects.requireNonNull(leases.get(1).warden());
+      nodes.get(1).kill(last);
+      await().atMost(PATIENCE).until(() -> !last.equals(leases.get(1).warden()));
+    }
+
+    await().atMost(PATIENCE).until(() -> isHeld(1, "ada"));
+  }
+
   private boolean hear(int node, Revision revision) {
     if (node == 2 && revision.user().equals("sly")) {
       isStuck.complete(true);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.simulation.LogDisk;
 import dev.troupe.process.Pid;
 import dev.troupe.topics.Event;
@@ -285,6 +286,19 @@ class RevisionsTest {
     assertThat(nodes.withdraw(edit)).isInstanceOf(Receipt.Accepted.class);
     nodes.simulation.runFor(ofSeconds(70));
     assertThat(nodes.onDisks()).contains("another").doesNotContain("secret");
+  }
+
+  @Test
+  @KnownBug("T2439")
+  void andItsTextLeavesTheDisksWithThatOfItsMessage() {
+    keep(new TopicLimits(ofSeconds(240), null));
+    nodes.ask(null, ticket -> new Say("secret", ticket));
+    nodes.simulation.runFor(ofSeconds(220));
+    nodes.replace(1, "secret too");
+
+    nodes.simulation.runFor(ofSeconds(160));
+
+    assertThat(nodes.onDisks().contains("secret too")).as("the edit is on a disk").isFalse();
   }
 
   /** T2437. */

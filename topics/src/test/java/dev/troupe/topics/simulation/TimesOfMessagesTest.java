@@ -3,6 +3,7 @@ package dev.troupe.topics.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Placement;
 import dev.troupe.topics.Event;
 import java.time.Duration;
@@ -64,6 +65,21 @@ class TimesOfMessagesTest {
     List<Long> times = times(true);
     assertThat(times.subList(0, 3)).containsOnly(times.getFirst());
     assertThat(times.get(3)).isCloseTo(nodes.millis(), within(500L));
+  }
+
+  @Test
+  @KnownBug("T2882")
+  void andAcrossTheDeathOfATopicInMemory() {
+    setAllClocks(Duration.ofMinutes(1));
+    place(1, false);
+    say(false);
+    long first = times(false).getLast();
+    setAllClocks(Duration.ZERO);
+    nodes.cluster.machine(1).kill();
+    nodes.simulation.runFor(Duration.ofSeconds(10));
+    say(false);
+
+    assertThat(times(false).getLast()).isGreaterThanOrEqualTo(first);
   }
 
   private void setAllClocks(Duration ahead) {

@@ -76,7 +76,7 @@ public record Corrections(
               .thenCompose(
                   isAllowed ->
                       isAllowed
-                          ? completedFuture(_ -> send(delete))
+                          ? completedFuture(standing -> send(delete, standing))
                           : refusal(delete, Refusal.FORBIDDEN));
     };
   }
@@ -147,10 +147,10 @@ public record Corrections(
         .thenApply(receipt -> Room.answer(edit.tag(), receipt));
   }
 
-  private CompletableFuture<Answer> send(Request.Delete delete) {
+  private CompletableFuture<Answer> send(Request.Delete delete, @Nullable Standing standing) {
     return rooms
         .get(delete.room())
-        .submit(null, ticket -> new Room.Delete(List.of(delete.number()), ticket))
+        .submit(null, ticket -> Room.Delete.of(delete.number(), standing, ticket))
         .thenApply(
             receipt ->
                 receipt instanceof Receipt.Accepted || receipt.equals(Reviser.GONE)

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether a new text may enter a room, and keeps those that must wait. It runs inside the
  * room. All are checked at once, and each user's posts are settled in the order in which they came.
- * So are its edits, which wait for no post.
+ * So are its edits and deletions, which wait for no post.
  *
  * <p>Invariant: a member's text enters only by a finding that its {@link Standing} holds, which is
  * younger than {@link ChatTiming#STANDING_LASTS}, than this run of the room, and than the last

@@ -41,7 +41,7 @@ public final class Room implements Behavior<Room.Command> {
   @TypeName("dev.troupe.tidewire.chat.Room$Command")
   public sealed interface Command {}
 
-  /** A request that brings a text, and so passes the {@link Doorway}. */
+  /** A request that brings a text or takes one away, and so passes the {@link Doorway}. */
   interface Text {
     Post post();
 
@@ -90,7 +90,31 @@ public final class Room implements Behavior<Room.Command> {
   }
 
   @TypeName("dev.troupe.tidewire.chat.Room$Delete")
-  public record Delete(List<Long> numbers, Ticket ticket) implements Command {}
+  public record Delete(
+      List<Long> numbers, String deleter, @Nullable Version member, long foundAt, Ticket ticket)
+      implements Command, Text {
+    /** One that has no {@link Standing}, and so need not pass the doorway. */
+    public Delete(List<Long> numbers, Ticket ticket) {
+      this(numbers, "", null, 0, ticket);
+    }
+
+    static Delete of(long number, @Nullable Standing standing, Ticket ticket) {
+      return standing == null
+          ? new Delete(List.of(number), ticket)
+          : new Delete(
+              List.of(number), standing.user(), standing.version(), standing.foundAt(), ticket);
+    }
+
+    @Override
+    public Post post() {
+      return new Post(deleter, "", 0);
+    }
+
+    @Override
+    public @Nullable Standing standing() {
+      return member == null ? null : new Standing(deleter, member, foundAt);
+    }
+  }
 
   @TypeName("dev.troupe.tidewire.chat.Room$Erase")
   public record Erase(long turn, Ticket ticket) implements Command {}
@@ -192,7 +216,8 @@ public final class Room implements Behavior<Room.Command> {
       case Publish request -> doorway(self).add(request);
       case Edit request -> doorway(self).add(request);
       case Checked(var user) -> doorway(self).onChecked(user);
-      case Delete(var numbers, var ticket) -> reviser(self).withdraw(numbers, ticket);
+      case Delete request when request.member() != null -> doorway(self).add(request);
+      case Delete request -> enter(self, request, request.ticket());
       case Erase(long claimed, var ticket) -> {
         if (turn().take(claimed, ticket, topic)) {
           reviser(self).clear(ticket);
@@ -250,6 +275,8 @@ public final class Room implements Behavior<Room.Command> {
   private void enter(Context<Command> self, Text text, Ticket ticket) {
     if (text instanceof Edit edit) {
       reviser(self).replace(edit.number(), edit.post(), ticket);
+    } else if (text instanceof Delete delete) {
+      reviser(self).withdraw(delete.numbers(), ticket);
     } else if (topic.publish(text.post(), ticket) instanceof Receipt.Accepted accepted) {
       if (!parts.isDurable() && !accepted.repeat()) {
         parts.hooks().onPublished(topic.id(), accepted.position(), text.post());

@@ -4,6 +4,7 @@ import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.tidewire.chat.Chat;
@@ -54,6 +55,21 @@ class WatchBudgetTest {
 
     assertThat(watch(greedy, "bob")).isEqualTo(new WatchRefused("bob"));
     assertThat(watch(new Person(chat, "ada"), "bob")).isEqualTo(new Online("bob", 0));
+  }
+
+  @Test
+  @KnownBug("W38")
+  void norDoesItKeepOthersFromAsManyAsItHas() {
+    othersWatch(WatchBudget.FOR_ANY - 100);
+    var greedy = new Person(chat, "greedy");
+    for (int i = 0; i < 100; i++) {
+      watch(greedy, "user " + i);
+    }
+    var ada = new Person(chat, "ada");
+
+    for (int i = 0; i < 2 * WatchBudget.FIRST_WATCHES; i++) {
+      assertThat(watch(ada, "user " + i)).isInstanceOf(Online.class);
+    }
   }
 
   @Test
