@@ -7,8 +7,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.host.FileDisk;
+import dev.troupe.cluster.host.MarksFile;
 import dev.troupe.cluster.membership.FolderPulse;
 import dev.troupe.cluster.protocol.Disk;
+import dev.troupe.cluster.protocol.Marks;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.service.StateService;
 import dev.troupe.state.upgrade.Encoding;
@@ -25,6 +27,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -133,6 +136,15 @@ final class DataFolder implements AutoCloseable {
   /** Whether it is restored, and came with the store of shared state that belongs to it. */
   boolean isRestoredWithStore() {
     return readEvidence(RESTORED).filter(String::isEmpty).isPresent();
+  }
+
+  /** What the last start on it has left in this machine's memory. None is about a backup. */
+  Marks marks(String name) {
+    Marks marks = MarksFile.keptFor(path, name);
+    if (isRestored()) {
+      IntStream.range(0, Marks.COUNT).forEach(index -> marks.set(index, 0));
+    }
+    return marks;
   }
 
   /** The folder of shared state. */

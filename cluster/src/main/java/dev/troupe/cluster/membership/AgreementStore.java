@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 /** Keeps one agreement on disk, with one write under way at a time so that none overtakes. */
 final class AgreementStore {
   private static final Logger LOG = LoggerFactory.getLogger(AgreementStore.class);
-  private static final String FILE = "membership";
+  static final String FILE = "membership";
 
   private final Host<?> host;
   private final Disk disk;

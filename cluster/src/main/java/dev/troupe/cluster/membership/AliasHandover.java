@@ -130,7 +130,8 @@ public final class AliasHandover implements Protocol<MembershipMessage> {
   private void tellOfHandover() {
     Member self = host.self();
     var evidence =
-        new Evidence(platform.location().with(pulses.own().lineage()), platform.stopped(), false);
+        new Evidence(
+            platform.location().with(pulses.own().lineage()), platform.stopped(), false, List.of());
     Optional<NodeId> predecessor = Removals.predecessor(name, onDisk, evidence);
     boolean isListed =
         released.removed().stream()
@@ -158,6 +159,7 @@ public final class AliasHandover implements Protocol<MembershipMessage> {
             pulses.own(),
             handover.custody(),
             Report.Requests.NONE,
+            0,
             0);
     released
         .keepers()

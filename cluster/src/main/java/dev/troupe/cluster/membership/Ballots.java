@@ -9,13 +9,13 @@ import org.slf4j.LoggerFactory;
 /**
  * The highest number under which this disk has promised to restart the cluster.
  *
- * <p>A restart that goes on without a voter that was declared gone must have a higher number than
- * any proposal that may lie on that voter's disk, or the proposal would win when the voter returns.
- * Each proposal had promises from the other voters, so they know its number.
+ * <p>A restart that goes on without a voter must have a higher number than any proposal that may
+ * lie on that voter's disk, or the proposal would win when the voter returns. Each proposal had
+ * promises from the other voters, so they know its number.
  */
 final class Ballots {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
-  private static final String FILE = "ballot";
+  static final String FILE = "ballot";
 
   private final Host<?> host;
   private final Disk disk;

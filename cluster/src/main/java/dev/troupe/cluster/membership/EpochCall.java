@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt to start an epoch without a leader: gather promises, propose, gather acceptances.
  *
- * <p><b>Invariant:</b> the proposal is released only once every keeper has promised, and then saved
- * it with its promise still standing. Of two rival calls, the later therefore finds the earlier's
- * proposal or makes it fail. One that does without a keeper, on an operator's word, has a higher
- * number than all earlier {@link Ballots}.
+ * <p><b>Invariant:</b> the proposal is released only once the keepers of a {@link Quorum} have
+ * promised, and then saved it with their promises still standing. Of two rival calls, the later
+ * therefore finds the earlier's proposal or makes it fail. One that does without a keeper has a
+ * higher number than all earlier {@link Ballots}.
  */
 final class EpochCall {
   private final Host<?> host;
@@ -143,8 +143,14 @@ final class EpochCall {
         old.followedBy(number, members, leaving, Set.of(), unconfirmed, old.groups())
             .speaking(Math.max(old.version(), settings.versions().oldest()));
     List<NodeId> removed = Removals.afterRestart(base, view, shown);
+    if (quorum.hasKeepers(promised.values())) {
+      return new Agreement(
+          base.cluster(), number, survivors(base), List.of(), view, base.locations(), removed);
+    }
+    // As a seal among the same names, so that it has no rival even if it is never released.
+    List<NodeId> voters = new SureVoters(base, promised.values(), shown).next();
     return new Agreement(
-        base.cluster(), number, survivors(base), List.of(), view, base.locations(), removed);
+        base.cluster(), number, voters, base.voters(), view, base.locations(), removed);
   }
 
   private List<NodeId> survivors(Agreement base) {

@@ -156,10 +156,11 @@ final class EpochProposer {
     return declarations.names().isEmpty() ? quorum().keepers().indexOf(host.self().name()) : 0;
   }
 
-  /** Whether all the keepers have reported, and too few of them vote to elect a leader. */
+  /** Whether all the keepers in reach have reported, and too few of them vote to elect a leader. */
   private boolean tooFewVote() {
     Agreement known = agreements.known();
-    List<String> keepers = quorum().keepers();
+    List<String> keepers =
+        quorum().keepers().stream().filter(name -> peers.named(name).isPresent()).toList();
     List<Report> reports =
         keepers.stream()
             .flatMap(name -> peers.named(name).map(Member::id).flatMap(heartbeats::report).stream())
@@ -171,6 +172,10 @@ final class EpochProposer {
 
   private Quorum quorum() {
     return new Quorum(
-        agreements.known(), Set.copyOf(declarations.names()), settings.seeds(), expected);
+        agreements.known(),
+        agreements.released().number(),
+        Set.copyOf(declarations.names()),
+        settings.seeds(),
+        expected);
   }
 }

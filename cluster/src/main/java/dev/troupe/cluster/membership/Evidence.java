@@ -1,6 +1,7 @@
 package dev.troupe.cluster.membership;
 
 import dev.troupe.process.NodeId;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -8,8 +9,11 @@ import java.util.Optional;
  *
  * @param stopped the incarnation that noted in its data folder that it had stopped
  * @param confirmed whether an operator has said that no other node of its name is running
+ * @param continues the incarnations of which it surely has all views and ballots; see {@link
+ *     Succession}
  */
-public record Evidence(NodeLocation location, Optional<Long> stopped, boolean confirmed) {
+public record Evidence(
+    NodeLocation location, Optional<Long> stopped, boolean confirmed, List<Long> continues) {
   /**
    * Whether the data folder is as {@code last} left it, given that it has been used by that start.
    * A copy is so only if it was made after an orderly stop.
@@ -27,6 +31,12 @@ public record Evidence(NodeLocation location, Optional<Long> stopped, boolean co
     return confirmed
         || stopped.equals(Optional.of(earlier.incarnation()))
         || (there != null && location.excludes(there));
+  }
+
+  /** Whether {@code earlier} may have left its folder, from which another start may continue it. */
+  boolean isApartFrom(NodeId earlier, Agreement agreement) {
+    NodeLocation there = agreement.locations().get(earlier);
+    return !confirmed && (there == null || !location.hasFolderOf(there));
   }
 
   /** Whether this start has all that {@code earlier} has stored, which has ended. */

@@ -19,7 +19,9 @@ import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.LogRegistrar;
+import dev.troupe.cluster.protocol.Marks;
 import dev.troupe.cluster.protocol.Protocol;
+import dev.troupe.cluster.protocol.StoreWitness;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
@@ -46,8 +48,9 @@ import java.util.function.Supplier;
  * committed view is used only once it is on a majority of their disks. To change voters, the leader
  * commits a view that seals the epoch and names the next ones. A vote belongs to one start of a
  * node, so when most voters have stopped their epoch is over, and the next begins with a {@link
- * EpochCall} to all of them. So does the first. A node that takes the name of one that may still be
- * running counts towards majorities only by the rules of {@link Replacements} and {@link Quorum}.
+ * EpochCall} to a {@link Quorum} of them. So does the first. A node that takes the name of one that
+ * may still be running counts towards majorities only by the rules of {@link Replacements} and
+ * {@link Quorum}.
  *
  * <p>The methods that it adds to {@link Protocol} are thread-safe.
  */
@@ -72,6 +75,8 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
   private final Heartbeats heartbeats;
   private final RollbackDetector pulses;
   private final Starts starts;
+  private final Succession succession;
+  private final Marks admission;
   private final Standing standing;
   private final Declarations declarations;
   private final Gossip gossip;
@@ -89,6 +94,7 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
   /** The start whose very folder an operator says that this is. */
   private Optional<Long> vouchedFor = Optional.empty();
 
+  private List<Long> continues = List.of();
   private Requests requests = Requests.NONE;
   private volatile boolean hasOldFolder;
   private volatile Set<String> membersOnDisk = Set.of();
@@ -136,7 +142,9 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
     confirmedAt = host.nanoTime() - CONFIRMED_FOR.toNanos();
     finalizeUntil = host.nanoTime();
     peers = new ConnectedPeers(host);
-    agreements = new Agreements(host, disk, settings.versions(), this::onAgreementsChange);
+    succession = new Succession(host, disk);
+    admission = StoreWitness.admissionOf(host);
+    agreements = new Agreements(host, succession, settings.versions(), this::onAgreementsChange);
     heartbeats = new Heartbeats(host);
     pulses = new RollbackDetector(host, disk);
     starts = new Starts(host, disk);
@@ -145,7 +153,7 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
     gossip = new Gossip(host, peers, agreements, heartbeats, this::report);
     Reconfigurer reconfigurer = new Reconfigurer(self, heartbeats, settings.repairAfter());
     voting = new Voting(host, peers, agreements, heartbeats, gossip, reconfigurer);
-    ballots = new Ballots(host, disk, this::onAgreementsChange);
+    ballots = new Ballots(host, succession, this::onAgreementsChange);
     acceptor = new EpochAcceptor(host, peers, agreements, voting, ballots);
     proposer =
         new EpochProposer(
@@ -317,6 +325,7 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
 
   private void onLoaded() {
     loaded = true;
+    continues = succession.begin();
     membersOnDisk = Set.copyOf(agreements.known().view().members().keySet());
     predecessor = Removals.predecessor(host.self().name(), agreements.known(), evidence());
     peers.others().forEach(gossip::tell);
@@ -464,11 +473,18 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
       hasWholeDisk =
           earlier.isEmpty() || earlier.map(NodeId::incarnation).equals(platform.stopped());
       lastStart = earlier;
-    } else if (standing.published() == 0 && hasOldFolder) {
-      handover.onOldFolder();
-    } else if (standing.published() == 0 && hasWholeDisk) {
-      handover.onWholeDisk();
     } else if (standing.published() == 0) {
+      tellOfFolder();
+    }
+  }
+
+  private void tellOfFolder() {
+    StoreWitness.onAdmitted(admission, host.self().id(), lastStart.filter(_ -> !hasOldFolder));
+    if (hasOldFolder) {
+      handover.onOldFolder();
+    } else if (hasWholeDisk) {
+      handover.onWholeDisk();
+    } else {
       lastStart.ifPresent(handover::onCrashOf);
     }
   }
@@ -514,7 +530,8 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
         pulses.own(),
         handover.custody(),
         requests,
-        host.nanoTime() - finalizeUntil < 0 ? settings.versions().newest() : 0);
+        host.nanoTime() - finalizeUntil < 0 ? settings.versions().newest() : 0,
+        agreements.known().number());
   }
 
   private Evidence evidence() {
@@ -522,7 +539,8 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
     return new Evidence(
         platform.location().with(pulses.own().lineage()),
         vouchedFor.or(platform::stopped),
-        confirmed);
+        confirmed,
+        continues);
   }
 
   private CompletableFuture<Void> asStep(Supplier<CompletableFuture<Void>> request) {

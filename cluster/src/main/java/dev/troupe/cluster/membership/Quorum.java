@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 
 /**
  * Who must answer before an epoch may start without a leader.
@@ -19,13 +20,19 @@ import java.util.Set;
  * nodes as make most of the seeds, so that a few disks from the cluster's youth cannot start a
  * second history among themselves. Nodes that an operator has declared gone are not waited for.
  *
+ * <p>Most voters will do in place of all, if they are {@link SureVoters}. That needs a base which
+ * has no rival with other voters, as the proposal of a call that failed may have.
+ *
  * <p>A voter that was replaced may still be running, and voting, beyond a cut. So most voters must
- * answer either themselves, or through a later start that has {@link Evidence} of their end.
+ * answer either themselves, or through a later start that has {@link Evidence} of their end. Two
+ * that may be running must not have a third either, from which a start could be continued.
  *
  * @param base the newest agreement found, which does not exist at a founding
+ * @param released the number of the newest agreement that is known to be released
  * @param expected how many nodes a founding waits for
  */
-record Quorum(Agreement base, Set<String> declared, List<Address> seeds, int expected) {
+record Quorum(
+    Agreement base, long released, Set<String> declared, List<Address> seeds, int expected) {
   List<String> keepers() {
     return base.keepers().stream().filter(name -> !declared.contains(name)).toList();
   }
@@ -35,15 +42,18 @@ record Quorum(Agreement base, Set<String> declared, List<Address> seeds, int exp
     Set<String> names = new HashSet<>();
     present.forEach(member -> names.add(member.name()));
     List<String> keepers = keepers().stream().filter(name -> !names.contains(name)).toList();
-    if (!keepers.isEmpty()) {
+    if (!keepers.isEmpty() && !areMostSure(present, shown)) {
       return Optional.of(
           ("the voters %s, whose disks may have the only copy of what was last acknowledged;"
                   + " start them. If they are gone for good, 'bin/troupe status' says what to do."
                   + " A node that runs another release seems gone too, so upgrade it instead")
               .formatted(keepers));
     }
-    List<String> doubted = doubtedVoters(present, shown);
-    if (doubted.size() >= base.majority()) {
+    List<String> doubted = replacedVoters(present, shown, (it, voter) -> !it.rulesOut(voter, base));
+    List<String> apart = replacedVoters(present, shown, (it, voter) -> it.isApartFrom(voter, base));
+    boolean mayHaveASuccessor =
+        SureVoters.mayBeContinued(base, base.voters()) && !doubted.containsAll(apart);
+    if (doubted.size() + (mayHaveASuccessor ? 1 : 0) >= base.majority()) {
       return Optional.of(
           ("word that the voters %s are not also running where they ran before; make sure of"
                   + " that, then run 'bin/troupe confirm' for them")
@@ -66,18 +76,33 @@ record Quorum(Agreement base, Set<String> declared, List<Address> seeds, int exp
     return base.exists() ? Optional.empty() : missingSeeds(present);
   }
 
-  private List<String> doubtedVoters(Collection<Member> present, Map<NodeId, Evidence> shown) {
-    List<String> doubted = new ArrayList<>();
+  /** Whether those present include all the keepers. */
+  boolean hasKeepers(Collection<Member> present) {
+    return present.stream().map(Member::name).toList().containsAll(keepers());
+  }
+
+  private boolean areMostSure(Collection<Member> present, Map<NodeId, Evidence> shown) {
+    boolean isOfAFullCall =
+        base.epoch() == base.number() && (base.outgoing().isEmpty() || base.number() == 1);
+    return (released == base.number() || !isOfAFullCall)
+        && new SureVoters(base, present, shown).areMost();
+  }
+
+  private List<String> replacedVoters(
+      Collection<Member> present,
+      Map<NodeId, Evidence> shown,
+      BiPredicate<Evidence, NodeId> which) {
+    List<String> found = new ArrayList<>();
     for (NodeId voter : base.voters()) {
       for (Member member : present) {
         Evidence evidence = shown.get(member.id());
         boolean replacesIt = member.name().equals(voter.name()) && !member.id().equals(voter);
-        if (replacesIt && evidence != null && !evidence.rulesOut(voter, base)) {
-          doubted.add(voter.name());
+        if (replacesIt && evidence != null && which.test(evidence, voter)) {
+          found.add(voter.name());
         }
       }
     }
-    return doubted;
+    return found;
   }
 
   /**

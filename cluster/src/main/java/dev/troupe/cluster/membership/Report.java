@@ -33,6 +33,7 @@ import java.util.stream.Stream;
  * @param custody what it tells of shared state
  * @param requests what else it wants of the leader
  * @param wantedVersion its newest, while an operator wants the cluster to speak that, or else 0
+ * @param known the number of the newest agreement that it has come across, saved or not
  */
 public record Report(
     Member member,
@@ -52,7 +53,8 @@ public record Report(
     FolderPulse pulse,
     Custody custody,
     Requests requests,
-    int wantedVersion) {
+    int wantedVersion,
+    long known) {
   /**
    * A node's part of {@link Logs#limits}.
    *

@@ -102,16 +102,27 @@ final class Voting {
   /**
    * As the leader, releases what a majority of the voters have on disk. One of those disks may be
    * in the hands of a voter's next start. The other savers still vote, so every {@link EpochCall}
-   * meets one of them.
+   * meets one of them, or else one of the majority that must then know of it.
    */
   void releaseIfSaved() {
     if (isLeader() && committed.number() > agreements.released().number()) {
       long disks = voters.stream().filter(this::hasSaved).count();
-      disks += voters.stream().anyMatch(this::hasSavedAfterARestart) ? 1 : 0;
+      disks +=
+          voters.stream().anyMatch(this::hasSavedAfterARestart) && meetsAllSureVoters() ? 1 : 0;
       if (disks > voters.size() / 2) {
         gossip.release(agreements.released(), committed);
       }
     }
+  }
+
+  /** That next start may have a copy of the disk, so the {@link SureVoters} may lack all savers. */
+  private boolean meetsAllSureVoters() {
+    long knowing =
+        voters.stream()
+            .flatMap(voter -> heartbeats.report(voter).stream())
+            .filter(report -> report.voting() == epoch && report.known() == committed.number())
+            .count();
+    return !SureVoters.mayBeContinued(agreements.released(), voters) || knowing > voters.size() / 2;
   }
 
   private boolean hasSavedAfterARestart(NodeId voter) {

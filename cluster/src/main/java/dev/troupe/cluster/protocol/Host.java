@@ -101,6 +101,14 @@ public interface Host<M> {
   /** The cluster speaks this wire version, so a node that cannot is turned away. */
   default void speak(int version) {}
 
+  /**
+   * Those of that name, which all protocols of this node share, as its last start on this machine
+   * has left them. It may block, so ask while the protocol is made.
+   */
+  default Marks marks(String name) {
+    return Marks.inHeap();
+  }
+
   /** Runs a task as a step of the protocol, after a delay. */
   Scheduled schedule(Duration delay, Runnable task);
 

@@ -17,7 +17,8 @@ class QuorumTest {
     var base =
         new Agreement(1, 1, List.of(new NodeId("a", 1)), List.of(), view, Map.of(), List.of());
 
-    assertThat(new Quorum(base, Set.of(), List.of(), 0).missing(List.of(), Map.of()).orElseThrow())
+    assertThat(
+            new Quorum(base, 1, Set.of(), List.of(), 0).missing(List.of(), Map.of()).orElseThrow())
         .contains("[a]", "troupe status", "another release")
         .doesNotContain("troupe down");
   }

@@ -1,6 +1,7 @@
 package dev.troupe.cluster.simulation;
 
 import dev.troupe.cluster.membership.NodeLocation;
+import dev.troupe.cluster.protocol.Marks;
 import dev.troupe.cluster.stream.Channel;
 import dev.troupe.cluster.stream.Receiver;
 import dev.troupe.cluster.view.Address;
@@ -22,6 +23,7 @@ public final class Machine {
 
   private final Simulation simulation;
   private final int index;
+  private final Map<String, Marks> marks = new LinkedHashMap<>();
   private Address address;
   private Map<Class<?>, SimulatedStore> stores = new LinkedHashMap<>();
   private Map<Class<?>, SimulatedStore> backup = new LinkedHashMap<>();
@@ -171,10 +173,14 @@ public final class Machine {
   /** Stops the node without a word to its peers, and drops what was not synced. */
   public void crash() {
     boots++;
+    marks.clear();
     stop("crash", false);
   }
 
-  /** Like {@link #crash}, but its peers see their connections close. */
+  /**
+   * Like {@link #crash}, but its peers see their connections close, and the machine keeps its
+   * {@link Marks}.
+   */
   public void kill() {
     stop("kill", true);
   }
@@ -248,6 +254,10 @@ public final class Machine {
   /** Gives the disk work that takes so long, after what it has. Offloaded work waits for it. */
   public void occupyDisk(Duration duration) {
     busyDiskUntil = Math.max(busyDiskUntil, simulation.now()) + duration.toNanos();
+  }
+
+  Marks marks(String name) {
+    return marks.computeIfAbsent(name, _ -> Marks.inHeap());
   }
 
   Machine makeSuccessor() {

@@ -3,6 +3,7 @@ package dev.troupe.cluster.simulation;
 import dev.troupe.cluster.protocol.Addressed;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.protocol.Marks;
 import dev.troupe.cluster.protocol.Protocol;
 import dev.troupe.cluster.stream.Channel;
 import dev.troupe.cluster.stream.Stream;
@@ -94,6 +95,11 @@ final class SimulatedHost<M> implements Host<M> {
   @Override
   public Member self() {
     return node.member();
+  }
+
+  @Override
+  public Marks marks(String name) {
+    return node.machine().marks(name);
   }
 
   @Override

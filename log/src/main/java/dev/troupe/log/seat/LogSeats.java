@@ -1,5 +1,6 @@
 package dev.troupe.log.seat;
 
+import dev.troupe.cluster.protocol.StoreWitness;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Roster;
 import dev.troupe.cluster.view.View;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Which shards this node sits in, and in which of them it may vote.
  *
  * <p><b>Invariant:</b> a seat votes only once it has merged since this start and this store took
- * it, or if it took it before anything could be committed. No disk is trusted alone, so a rollback
+ * it, or if it took it before anything could be committed, or if a {@link StoreWitness} proves that
+ * it has the very store with which the last start voted. No disk is trusted alone, so a rollback
  * need not be noticed.
  *
  * <p><b>Invariant:</b> a seat serves only the roster of its newest view. So once it has answered a
@@ -35,6 +37,11 @@ public final class LogSeats {
 
   /** For each shard, the last step of its group after which a seat must merge. */
   private long[] toMergeFor = {};
+
+  /** For each shard in which it votes as the last start did, what {@link #taken} then was. */
+  private long[] resumed = {};
+
+  private @Nullable StoreWitness witness;
 
   private final BitSet homes = new BitSet();
 
@@ -69,6 +76,7 @@ public final class LogSeats {
     rosters = Rosters.in(next);
     taken = Arrays.copyOf(taken, shards);
     merged = Arrays.copyOf(merged, shards);
+    resumed = Arrays.copyOf(resumed, shards);
     toMergeFor = Arrays.copyOf(toMergeFor, shards);
     for (int shard = 0; shard < shards; shard++) {
       if (toMergeFor[shard] == 0 || before == null || !movesNoCommit(before, next, shard)) {
@@ -106,6 +114,34 @@ public final class LogSeats {
     var voting = new BitSet();
     IntStream.range(0, shards()).filter(this::votes).forEach(voting::set);
     votes = new Votes(rosters, voting, homes);
+    if (witness != null && view != null) {
+      witness.record(new StoreWitness.Trust(view.number(), voting));
+    }
+  }
+
+  /** It votes in the seats that its name has had ever since. It still owes their merges. */
+  void resume(StoreWitness.Trust last) {
+    View now = Objects.requireNonNull(view);
+    for (int shard = 0; shard < shards(); shard++) {
+      Group group = now.group(shard);
+      if (last.shards().get(shard)
+          && sitsIn(shard)
+          && group.taken().get(group.places().indexOf(self.name())) <= last.view()
+          && roster(shard).lostIn() <= last.view()) {
+        resumed[shard] = taken[shard];
+      }
+    }
+  }
+
+  void recordVotesIn(StoreWitness ofOpenStore) {
+    witness = ofOpenStore;
+    publishVotes();
+  }
+
+  /** The store is damaged, so nothing is left of the last start. */
+  public void forgetLastStart() {
+    Arrays.fill(resumed, 0);
+    publishVotes();
   }
 
   /** {@code task} is given each shard that has merged, and must lead to {@link #onWhole}. */
@@ -119,12 +155,12 @@ public final class LogSeats {
     return lacking.isEmpty();
   }
 
-  /** How many of its seats vote, and are homes that may still lack commits or blocks. */
+  /** How many of its seats have merged, and are homes that may still lack commits or blocks. */
   public int fetching() {
     var behind = (BitSet) lacking.clone();
     behind.or(doubted);
     behind.or(owed);
-    return (int) behind.stream().filter(shard -> votes(shard) && isHome(shard)).count();
+    return (int) behind.stream().filter(shard -> isCaughtUp(shard) && isHome(shard)).count();
   }
 
   /** Whether any of its homes has yet to fetch the blocks below the heads that it has merged. */
@@ -194,6 +230,11 @@ public final class LogSeats {
   }
 
   public boolean votes(int shard) {
+    return isCaughtUp(shard) || (taken[shard] > lostIn && resumed[shard] == taken[shard]);
+  }
+
+  /** Whether it would vote without the word of the last start. */
+  boolean isCaughtUp(int shard) {
     return taken[shard] > lostIn && merged[shard] >= taken[shard];
   }
 
@@ -211,7 +252,7 @@ public final class LogSeats {
 
   /** Whether its vote, or the group's next step, waits for a merge. */
   boolean isAwaited(int shard) {
-    return sitsIn(shard) && (!votes(shard) || merged[shard] < toMergeFor[shard]);
+    return sitsIn(shard) && (!isCaughtUp(shard) || merged[shard] < toMergeFor[shard]);
   }
 
   /** Whether its answers may count towards a majority. */
@@ -222,7 +263,7 @@ public final class LogSeats {
   /** Whether its merge is awaited, and would not hold up that of a vacancy's heir. */
   boolean isUrgent(int shard) {
     Roster roster = rosters.of(shard);
-    return isAwaited(shard) && !(votes(shard) && roster.voting() < roster.seats().size());
+    return isAwaited(shard) && !(isCaughtUp(shard) && roster.voting() < roster.seats().size());
   }
 
   void onMerged(int shard, long roster) {

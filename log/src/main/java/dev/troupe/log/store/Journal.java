@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A power cut may set the mark back, so damage to the very last page then passes for a torn end.
- * No restart trusts its disk that far: a seat merges before it votes.
+ * No restart trusts its disk that far: after a power cut, a seat merges before it votes.
  *
  * <p>One thread adds and commits. The methods block, and throw {@link StorageException}, after
  * which it must be opened anew.
@@ -210,6 +210,10 @@ final class Journal {
   /** The number of the first change that the opening has found, or of the next if none. */
   long first() {
     return first;
+  }
+
+  long identity() {
+    return identity;
   }
 
   /** The number of the next change. */

@@ -2,6 +2,7 @@ package dev.troupe.log.simulation;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.protocol.Marks;
 import dev.troupe.cluster.protocol.Protocol;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
@@ -126,6 +127,11 @@ final class Lag<P extends Protocol<LogMessage>> implements Host<LogMessage>, Pro
   @Override
   public Member self() {
     return host.self();
+  }
+
+  @Override
+  public Marks marks(String name) {
+    return host.marks(name);
   }
 
   @Override

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -200,11 +201,14 @@ class LostZoneStoriesTest {
         .orElseThrow();
   }
 
-  /** D1300. It may be back on an old disk, and the other two copies of a commit are away. */
+  /**
+   * D1300. After a power cut it may be back on an old disk, and the other two copies of a commit
+   * are away.
+   */
   @Test
   void aRestartBesideALostZoneWaitsUntilAnOperatorGivesThatUp() {
     SimulatedCluster cluster = start(1, ofMinutes(1));
-    LogService restarted = restartBesideALostZone(cluster, ofSeconds(20));
+    LogService restarted = restartBesideALostZone(cluster, ofSeconds(20), Machine::crash);
     cluster.simulation().runFor(ofMinutes(2));
     assertThat(restarted.status().awaited()).containsExactly("n0", "n3", "n6");
 
@@ -216,14 +220,15 @@ class LostZoneStoriesTest {
     assertThat(view(cluster).logs().lostIn()).isEmpty();
   }
 
+  /** D1300. */
   @Test
-  @KnownBug("D1300")
   void aNodeThatRestartsOnItsOwnDiskIsNoFurtherLoss() {
     SimulatedCluster cluster = start(1, ofMinutes(1));
-    LogService restarted = restartBesideALostZone(cluster, ofSeconds(20));
+    LogService restarted = restartBesideALostZone(cluster, ofSeconds(20), Machine::kill);
     cluster.simulation().runFor(ofMinutes(2));
 
     assertThat(restarted.status().awaited()).isEmpty();
+    countAll(cluster, 1);
   }
 
   /** D1300. */
@@ -231,16 +236,17 @@ class LostZoneStoriesTest {
   void itNeedsNoOperatorOnceEachGroupHasReplacedOneSeat() {
     SimulatedCluster cluster = start(1, ofMinutes(1));
     copyForEver(cluster);
-    restartBesideALostZone(cluster, ofSeconds(55));
+    restartBesideALostZone(cluster, ofSeconds(55), Machine::crash);
     cluster.simulation().runFor(ofSeconds(15));
 
     countAll(cluster, 1);
   }
 
-  private static LogService restartBesideALostZone(SimulatedCluster cluster, Duration after) {
+  private static LogService restartBesideALostZone(
+      SimulatedCluster cluster, Duration after, Consumer<Machine> stop) {
     List.of(0, 3, 6).forEach(node -> cluster.machine(node).retire());
     cluster.simulation().runFor(after);
-    cluster.machine(4).kill();
+    stop.accept(cluster.machine(4));
     cluster.machine(4).start();
     return cluster.machine(4).node().part(LogService.class);
   }

@@ -3,6 +3,7 @@ package dev.troupe.log.simulation;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.protocol.Marks;
 import dev.troupe.cluster.protocol.Protocol;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
@@ -160,6 +161,11 @@ final class SlowLink {
     @Override
     public long nanoTime() {
       return host.nanoTime() + link.workedNanos;
+    }
+
+    @Override
+    public Marks marks(String name) {
+      return host.marks(name);
     }
 
     @Override

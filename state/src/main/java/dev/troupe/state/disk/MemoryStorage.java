@@ -31,6 +31,7 @@ public class MemoryStorage implements Storage, Table {
   private @Nullable MemoryStorage stale;
   private SetAside lastSetAside = SetAside.NEVER;
   private long version;
+  private long position;
 
   /** From now on the disk behaves so. Damage stays until it is set aside. */
   public void become(Condition next) {
@@ -65,6 +66,7 @@ public class MemoryStorage implements Storage, Table {
     synced.putAll(other.synced);
     segments.copyFrom(other.segments);
     volumes.copyFrom(other.volumes);
+    position = other.position;
     stale = other.stale;
     lastSetAside = other.lastSetAside;
     version++;
@@ -98,6 +100,16 @@ public class MemoryStorage implements Storage, Table {
     return volumes;
   }
 
+  @Override
+  public long identity() {
+    return 0;
+  }
+
+  @Override
+  public long position() {
+    return position;
+  }
+
   /** So little that rows soon have to leave it. */
   @Override
   public long memoryBytes() {
@@ -107,6 +119,7 @@ public class MemoryStorage implements Storage, Table {
   @Override
   public void setAside() {
     version++;
+    position = 0;
     synced.clear();
     segments.discard();
     volumes.discard();
@@ -174,6 +187,7 @@ public class MemoryStorage implements Storage, Table {
   }
 
   private void keepUnsynced() {
+    position++;
     version++;
     for (var change : unsynced.entrySet()) {
       byte[] value = change.getValue();

@@ -34,6 +34,12 @@ public interface Storage {
    */
   default void vouch(long incarnation) {}
 
+  /** Tells the contents that are open from those of any other store. It does not block. */
+  long identity();
+
+  /** How far the synced rows have come. It rises with each commit, and does not block. */
+  long position();
+
   /** What its file system has room for. At 0 or less, what can be refused should be. */
   default long freeBytes() {
     return Long.MAX_VALUE;

@@ -3,6 +3,7 @@ package dev.troupe.state.repair;
 import static java.util.Objects.requireNonNull;
 
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.StoreWitness;
 import dev.troupe.cluster.view.Loss;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
@@ -31,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * has caught up, or else every seat of the group: any of those might have the only copy left. Only
  * an operator can excuse one. Only an answer given in the view that made this node a home, or a
  * later one, counts: after that view nobody lets go of a fact before this node has it.
+ *
+ * <p>That home may be this node's last start, if a {@link StoreWitness} proves that it has left
+ * this very store.
  *
  * <p>If no home has caught up or has a whole store, acknowledged writes may be gone. The shard then
  * waits until the view records that {@link Loss}, and takes what a stale store had of it.
@@ -80,6 +84,7 @@ public final class CatchUp {
   private final Set<NodeId> withoutDisk = new HashSet<>();
   private final Set<NodeId> whole = new HashSet<>();
   private boolean open;
+  private boolean hasInherited;
   private boolean founder;
   private boolean storeHasFailed;
   private long graceEnds;
@@ -149,7 +154,34 @@ public final class CatchUp {
         pending.putIfAbsent(shard, new Progress(peers.view().number()));
       }
     }
+    inheritOnce();
+    recordTrust();
     round();
+  }
+
+  private void inheritOnce() {
+    if (open && peers.hasJoined() && !hasInherited) {
+      hasInherited = true;
+      StoreWitness.Trust last = queue.witness().inherited();
+      pending.forEach(
+          (shard, progress) ->
+              progress.absorbedCaughtUpHome |=
+                  last.shards().get(shard)
+                      && peers.view().group(shard).placedIn() <= last.view()
+                      && queue.content() == Content.WHOLE);
+    }
+  }
+
+  private void recordTrust() {
+    if (hasInherited) {
+      queue.witness().record(new StoreWitness.Trust(peers.view().number(), caughtUp));
+    }
+  }
+
+  private void onCaughtUp(int shard) {
+    pending.remove(shard);
+    caughtUp.set(shard);
+    recordTrust();
   }
 
   /** Its question, if any, is lost. */
@@ -197,8 +229,7 @@ public final class CatchUp {
         progress.absorbedWhole.add(peer.name());
       }
       if (isEnough(holding.shard(), progress)) {
-        pending.remove(holding.shard());
-        caughtUp.set(holding.shard());
+        onCaughtUp(holding.shard());
       }
     }
   }
@@ -214,8 +245,7 @@ public final class CatchUp {
               round();
             });
       } else if (isEnough(shard, progress)) {
-        pending.remove(shard);
-        caughtUp.set(shard);
+        onCaughtUp(shard);
       }
     }
     if (!pending.isEmpty()) {

@@ -2,6 +2,7 @@ package dev.troupe.state.replica;
 
 import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.StoreWitness;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.memory.Cells;
@@ -70,6 +71,7 @@ public final class StoreQueue {
 
   private final Host<?> host;
   private final Storage storage;
+  private final StoreWitness witness;
   private final Cells cells;
   private final boolean hasOtherCopies;
   private final Listener listener;
@@ -101,6 +103,7 @@ public final class StoreQueue {
   public StoreQueue(Host<?> host, Storage storage, boolean hasOtherCopies, Listener listener) {
     this.host = host;
     this.storage = storage;
+    witness = new StoreWitness(host, "state");
     cells = new Cells(storage.memoryBytes());
     this.hasOtherCopies = hasOtherCopies;
     this.listener = listener;
@@ -138,6 +141,7 @@ public final class StoreQueue {
                     + " 'state.stale-TIME'. Delete that once 'status' reports no loss");
           }
           var store = new FactStore(storage.open(), cells, random);
+          witness.onOpened(storage.identity(), storage.position());
           return new Opened(store, contentOf(store));
         },
         this::opened,
@@ -181,6 +185,11 @@ public final class StoreQueue {
 
   private void takeTurn() {
     repair.change(0, store -> store, _ -> {}, () -> {});
+  }
+
+  /** It hears of each opening and each sync. */
+  public StoreWitness witness() {
+    return witness;
   }
 
   /** Whether the store has failed and is not open again yet. */
@@ -363,6 +372,7 @@ public final class StoreQueue {
     var results = new ArrayList<Runnable>(jobs.size());
     run(store, jobs, true, results);
     List<KeyChange> changes = store.commit();
+    witness.onSynced(storage.position());
     run(store, jobs, false, results);
     return new Turn(changes, results, next);
   }

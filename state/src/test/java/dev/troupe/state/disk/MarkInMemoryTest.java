@@ -81,7 +81,7 @@ class MarkInMemoryTest {
     var _ = other.open();
     other.close();
 
-    assertThat(MarkInMemory.fileOf(identity)).doesNotExist();
+    assertThat(MarkInMemory.fileOf(directory, identity).path()).doesNotExist();
     assertThat(RocksStorage.leftWholeBy(directory)).contains(START);
   }
 
