@@ -36,6 +36,9 @@ final class Survey {
 
   private static final long FOR_THE_FIRST_TO_END_NANOS = Duration.ofSeconds(20).toNanos();
 
+  /** Without voters each would compare with all, and so give the slowest four times the work. */
+  private static final long FOR_IT_WITHOUT_VOTERS_NANOS = Duration.ofMinutes(3).toNanos();
+
   private final Merges merges;
   private final Merge merge;
   private final int shard;
@@ -50,6 +53,7 @@ final class Survey {
   /** Since when it could have begun, but for that seat. */
   private @Nullable Long waitsSince;
 
+  private boolean needsAllSeats;
   private boolean hasFoundLoss;
   private boolean hasFoundThirdCopies;
 
@@ -92,6 +96,11 @@ final class Survey {
   /** Whether enough seats have answered, though it may still let the first one go ahead. */
   boolean canGoOn() {
     return merge.hasChosen() || waitsSince != null;
+  }
+
+  /** Whether all have answered, and too few voted, as after a power cut. */
+  boolean needsAllSeats() {
+    return needsAllSeats;
   }
 
   /** Whether it waits for the view to record a loss. */
@@ -148,6 +157,7 @@ final class Survey {
       if (hasFoundLoss) {
         waitsSince = null;
       } else {
+        needsAllSeats = true;
         chooseAfterTheFirst(answered);
       }
     }
@@ -174,7 +184,8 @@ final class Survey {
     boolean isFirstAhead =
         switch (ofTheFirst) {
           case CHOOSING -> waited < FOR_THE_FIRST_TO_CHOOSE_NANOS;
-          case COPYING -> waited < FOR_THE_FIRST_TO_END_NANOS;
+          case COPYING ->
+              waited < (needsAllSeats ? FOR_IT_WITHOUT_VOTERS_NANOS : FOR_THE_FIRST_TO_END_NANOS);
           case NONE, MERGED -> false;
         };
     if (isFirstAhead && mayWait()) {
