@@ -154,7 +154,9 @@ record MergePage<T>(List<T> items, Optional<Bytes> through) {
             return false;
           }
           progress.isCut =
-              progress.count >= MOST_ENTRIES * scale || progress.bytes >= mostBytes(scale);
+              progress.count >= MOST_ENTRIES * scale
+                  || progress.bytes >= mostBytes(scale)
+                  || (progress.count > 0 && entries.hasRunLong());
           if (!progress.isCut) {
             progress.bytes += Math.max(visitor.applyAsInt(entry), entry.bytesRead());
             progress.last = entry.name();

@@ -269,7 +269,7 @@ public final class Blocks {
           if (scanned.outline.newest() != null) {
             names.add(listed(scanned));
           }
-          if (entries.bytesTouched() >= enough) {
+          if (entries.bytesTouched() >= enough || entries.hasRunLong()) {
             through.add(scanned.name());
           }
           return through.isEmpty();

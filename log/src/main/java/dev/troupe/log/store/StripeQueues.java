@@ -27,6 +27,12 @@ final class StripeQueues {
 
   private static final long SHORTEST_SLICE_NANOS = Duration.ofMillis(1).toNanos();
   private static final long LONGEST_SLICE_NANOS = Duration.ofMillis(20).toNanos();
+
+  /**
+   * An asker gives up a seat that is silent for long, and would then ask for the same page again.
+   */
+  private static final long LONGEST_PAGE_NANOS = Duration.ofMillis(250).toNanos();
+
   private static final int JOBS_A_SLICE = 2048;
 
   /** Merges and repairs together may run for one part of so many, and so may repairs alone. */
@@ -173,6 +179,7 @@ final class StripeQueues {
       long began = nanoTime.getAsLong();
       long before = entries.leastNanos();
       long used = 0;
+      entries.setHasRunLong(() -> nanoTime.getAsLong() - began > LONGEST_PAGE_NANOS);
       for (int i = 0; i < slice.size() && used < enough; i++) {
         Queued next = slice.get(i);
         done.add(new Done(next.shard(), next.priority(), next.job().run(entries)));

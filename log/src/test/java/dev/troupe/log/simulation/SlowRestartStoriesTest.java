@@ -9,17 +9,18 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.view.View;
 import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.runtime.LogService;
-import dev.troupe.log.store.PackedDigests;
 import dev.troupe.log.wire.LogMessage;
 import dev.troupe.names.simulation.node.SimulatedCluster;
+import dev.troupe.process.Bytes;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** L2610. All nodes lose their power, and one of them is slow to compare a dense shard. */
 class SlowRestartStoriesTest extends RecordsStories {
-  private static final int LOGS = 2_000;
+  private static final int LOGS = 10_000;
   private static final int DENSE = 0;
 
   private List<Machine> seats = List.of();
@@ -27,7 +28,7 @@ class SlowRestartStoriesTest extends RecordsStories {
   @Test
   void aNodeThatSharesThatShardIsReadyForItsOthers() {
     storeLogs(16);
-    restartAll(ofMillis(10));
+    restartAll(ofMillis(3));
 
     simulation.runUntil(ofSeconds(20), () -> logsOf(seats.get(1)).whenReady().isDone());
 
@@ -39,7 +40,7 @@ class SlowRestartStoriesTest extends RecordsStories {
     storeLogs(16);
     seats.get(1).crash();
     seats.get(1).emptyDisk();
-    restartAll(ofMillis(10));
+    restartAll(ofMillis(3));
 
     simulation.runFor(ofSeconds(20));
 
@@ -49,28 +50,30 @@ class SlowRestartStoriesTest extends RecordsStories {
   @Test
   void theOtherSeatsWaitForTheFirstAndDoNotCompareWithAll() {
     storeLogs(1);
-    var compared = new int[1];
+    var comparisons = new int[1];
     link.watch(
         message -> {
-          if (message instanceof LogMessage.Compare page) {
-            compared[0] += PackedDigests.unpack(page.known()).size();
+          if (message instanceof LogMessage.Compare page
+              && page.after().length() == 0
+              && !page.through().equals(Optional.of(Bytes.EMPTY))) {
+            comparisons[0]++;
           }
         });
-    restartAll(ofMillis(10));
+    restartAll(ofMillis(3));
 
     simulation.runFor(ofSeconds(20));
     assertThat(seats).noneMatch(SlowRestartStoriesTest::hasMerged);
     simulation.runUntil(
         ofMinutes(3), () -> seats.stream().allMatch(SlowRestartStoriesTest::hasMerged));
 
-    assertThat(compared[0]).isBetween(4 * LOGS, 8 * LOGS);
+    assertThat(comparisons[0]).isEqualTo(8);
   }
 
   @Test
   @KnownBug("L2610")
   void theRoomsOfThatShardRunWithinAMinute() {
     storeLogs(1);
-    restartAll(ofMillis(40));
+    restartAll(ofMillis(7));
 
     simulation.runFor(ofMinutes(1));
 
