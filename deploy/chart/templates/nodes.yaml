@@ -28,14 +28,18 @@ spec:
       # Ten minutes to leave, or the wait for status, and two to stop.
       terminationGracePeriodSeconds: {{ add 150 (max 600 (int .Values.waitForStatusSeconds)) }}
       topologySpreadConstraints:
+        {{- if gt (int .Values.zones) 1 }}
+        # A zone that is down counts as empty, and each other must still have room for its share.
         - topologyKey: topology.kubernetes.io/zone
-          maxSkew: 1
-          {{- if gt (int .Values.zones) 1 }}
+          maxSkew: {{ max 1 (div (add .Values.replicas .Values.zones -1) .Values.zones) }}
           minDomains: {{ .Values.zones }}
           whenUnsatisfiable: DoNotSchedule
-          {{- else }}
+          labelSelector:
+            matchLabels: {{- include "troupe.selector" . | nindent 14 }}
+        {{- end }}
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
           whenUnsatisfiable: ScheduleAnyway
-          {{- end }}
           labelSelector:
             matchLabels: {{- include "troupe.selector" . | nindent 14 }}
       {{- if not .Values.shareMachines }}

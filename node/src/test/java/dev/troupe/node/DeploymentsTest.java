@@ -68,6 +68,14 @@ class DeploymentsTest {
     assertThat(chart).containsPattern("type: OnDelete|troupe,? status|/api/status");
   }
 
+  /** D2607. It reads the chart, since only Kubernetes' scheduler could show the effect. */
+  @Test
+  void theChartLetsAZoneHaveItsShareOfPodsWhileAnotherHasNone() throws Exception {
+    assertThat(Files.readString(Path.of("../deploy/chart/templates/nodes.yaml")))
+        .containsPattern("maxSkew: .*replicas.*zones.*\\s+minDomains")
+        .containsPattern("maxSkew: 1\\s+whenUnsatisfiable: ScheduleAnyway");
+  }
+
   /** D742. It runs the chart's hook, beside stand-ins for Kubernetes and the node. */
   @ParameterizedTest
   @CsvSource(
