@@ -73,6 +73,9 @@ final class DataFolder implements AutoCloseable {
       HELD_HERE.remove(path);
       throw failure;
     }
+    if (!temporary) {
+      Ballast.adjust(path, path.toFile().getUsableSpace());
+    }
   }
 
   static DataFolder open(Path folder) throws IOException {
