@@ -34,6 +34,9 @@ public final class FullDisks {
   /** A change by less than this part is not worth telling. */
   private static final int SLACK = 16;
 
+  /** So far a full disk may go into its reserve, to keep amended logs readable. */
+  private static final long OVERDRAFT_BYTES = 32 << 20;
+
   /** {@code least} is that of all shards. */
   @SuppressWarnings("ArrayRecordComponent")
   private record Limits(long least, long[] byShard) {}
@@ -44,6 +47,7 @@ public final class FullDisks {
   private final Map<NodeId, Long> told = new HashMap<>();
   private volatile Limits limits = new Limits(Long.MAX_VALUE, new long[0]);
   private volatile long own = Long.MAX_VALUE;
+  private long freeBytes;
 
   public FullDisks(Host<LogMessage> host, LogSeats seats) {
     this.host = host;
@@ -62,6 +66,10 @@ public final class FullDisks {
     return own == 0;
   }
 
+  boolean mayOverdraw() {
+    return freeBytes > -OVERDRAFT_BYTES;
+  }
+
   /** Whether that node wants no more records. */
   public boolean isFull(NodeId node) {
     return told.getOrDefault(node, Long.MAX_VALUE) == 0;
@@ -69,6 +77,7 @@ public final class FullDisks {
 
   /** A log may outgrow what was last told, so it is never told more than its share of the whole. */
   public void onOwnSpace(long usedBytes, long freeBytes) {
+    this.freeBytes = freeBytes;
     double share = ((double) usedBytes + freeBytes) * TIMES_THE_FREE / (TIMES_THE_FREE + 1);
     long most = (long) Math.max(0, Math.min(share, (double) TIMES_THE_FREE * freeBytes));
     if (most == 0 && !isFull()) {

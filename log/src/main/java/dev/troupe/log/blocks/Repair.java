@@ -41,6 +41,9 @@ final class Repair {
     /** If not {@code isComplete}, it is to be tried again. */
     void onEnded(long wholeThrough, boolean isComplete);
 
+    /** If not, this attempt is over, and none is to follow until there is room. */
+    boolean tryTakeRoom(long wholeThrough, boolean isAmended);
+
     /** Blocks have proved lost under the roster of that number. */
     void onLoss(long roster);
 
@@ -91,7 +94,9 @@ final class Repair {
     } else if (++steps > MOST_STEPS) {
       giveUp();
     } else if (lack.gap() instanceof Fetch gap) {
-      transfers.add(lack.bytes(), waits.until(Waits.For.TURN, ended -> fetch(gap, ended)));
+      if (listener.tryTakeRoom(wholeThrough, lack.isAmended())) {
+        transfers.add(lack.bytes(), waits.until(Waits.For.TURN, ended -> fetch(gap, ended)));
+      }
     } else {
       onDisk(entries -> entries.blocks().lackOf(shard, name), this::onLack);
     }

@@ -56,6 +56,7 @@ public final class Blocks {
    * @param bytes about what an answer to that weighs
    * @param isDamage whether damage on this disk may have made the gap, in this start or an earlier
    * @param hasStray whether this disk has the gap's last block, for which it could not vouch then
+   * @param isAmended whether amendments wait for it. Until then this seat answers no reads
    */
   public record Lack(
       long wholeThrough,
@@ -63,7 +64,8 @@ public final class Blocks {
       @Nullable Fetch gap,
       long bytes,
       boolean isDamage,
-      boolean hasStray) {}
+      boolean hasStray,
+      boolean isAmended) {}
 
   /**
    * One name with a chain, as {@link #list} finds it.
@@ -291,7 +293,7 @@ public final class Blocks {
     long enough = draft.bytesTouched() + EFFORT_BYTES;
     while (slot.entry.head().chain() instanceof Chain chain && !follows(slot, chain.newest())) {
       if (draft.bytesTouched() >= enough) {
-        return new Lack(slot.whole, slot.floor, null, 0, false, false);
+        return new Lack(slot.whole, slot.floor, null, 0, false, false, false);
       }
       List<Block> next = consecutive(slot, slot.whole, Long.MAX_VALUE, RUN_BYTES, Detail.OUTLINES);
       Block first = next.isEmpty() ? chain.newest() : next.getFirst();
@@ -301,13 +303,20 @@ public final class Blocks {
             new Fetch(name, chain.epoch(), end, slot.whole, end.offset(), REPAIR_BYTES, false);
         boolean isDamage = slot.whole < runs.damagedThrough(slot);
         boolean hasStray = strayAt(slot, end) != null;
-        return new Lack(slot.whole, slot.floor, gap, expectedBytes(gap, first), isDamage, hasStray);
+        return new Lack(
+            slot.whole,
+            slot.floor,
+            gap,
+            expectedBytes(gap, first),
+            isDamage,
+            hasStray,
+            slot.amended < chain.upkeep().amended());
       }
       slot.whole = next.getLast().last();
       entries.write(slot);
     }
     runs.onWhole(slot);
-    return new Lack(Long.MAX_VALUE, slot.floor, null, 0, false, false);
+    return new Lack(Long.MAX_VALUE, slot.floor, null, 0, false, false, false);
   }
 
   private byte @Nullable [] strayAt(LogSlot slot, Mark end) {

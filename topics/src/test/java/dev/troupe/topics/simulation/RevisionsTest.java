@@ -365,6 +365,23 @@ class RevisionsTest {
     assertThat(nodes.ask(null, Clear::new)).isInstanceOf(Receipt.Accepted.class);
   }
 
+  /** D2585. */
+  @Test
+  void aWithdrawalOnDisksThatHaveFilledInTurnLeavesItsTopicReadable() {
+    long first = nodes.say("withdrawn");
+    for (Machine home : nodes.seats().subList(0, 3)) {
+      nodes.say("kept");
+      nodes.say("kept");
+      LogDisk.of(home).setNearlyFull(true);
+      nodes.simulation.runFor(ofSeconds(3));
+    }
+
+    assertThat(nodes.withdraw(first)).isInstanceOf(Receipt.Accepted.class);
+    nodes.simulation.runFor(ofSeconds(10));
+
+    assertThat(nodes.history()).doesNotContain("withdrawn").filteredOn("kept"::equals).hasSize(6);
+  }
+
   @Test
   void anAgeOfItsOwnHoldsBothWaysAndAcrossRestarts() {
     var longer = new TopicLimits(ofMinutes(30), null);
