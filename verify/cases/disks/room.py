@@ -2,7 +2,7 @@ import glob
 from rig.data import *
 from rig.operations import *
 from disks.damage import E, Mounted, damage, warnings
-FINDS = ['three-bad-bits']
+FINDS = ['three-bad-bits', 'full-start']
 def brief(r, x=None): return ' | '.join(l[:170] for l in r.troupe('status', at=x or r.live()[0])[1].splitlines() if not re.match(r'NODE|n\d+ +up ', l))[:900]
 def repair_fills_disks(r, control):
     """A zone is away for a while, and the others' disks are 70% full. The control's disks are twice as large."""

@@ -120,7 +120,7 @@ public final class LogSeats {
   }
 
   /** It votes in the seats that its name has had ever since. It still owes their merges. */
-  void resume(StoreWitness.Trust last) {
+  public void resume(StoreWitness.Trust last) {
     View now = Objects.requireNonNull(view);
     for (int shard = 0; shard < shards(); shard++) {
       Group group = now.group(shard);
@@ -133,7 +133,8 @@ public final class LogSeats {
     }
   }
 
-  void recordVotesIn(StoreWitness ofOpenStore) {
+  /** From now on, for the next start. */
+  public void recordVotesIn(StoreWitness ofOpenStore) {
     witness = ofOpenStore;
     publishVotes();
   }

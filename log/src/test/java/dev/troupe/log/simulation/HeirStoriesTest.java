@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.view.Group;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.log.wire.LogMessage;
@@ -27,9 +28,19 @@ class HeirStoriesTest extends RecordsStories {
 
   @Test
   void onFullCoresItIsReplacedWithin75Seconds() {
+    replaceInTime(ofNanos(400_000));
+  }
+
+  @Test
+  @KnownBug("D1430")
+  void soItIsByNodesThatAreFarSlowerWithoutSayingSo() {
+    replaceInTime(ofMillis(5));
+  }
+
+  private void replaceInTime(Duration aRow) {
     loseAHome();
     for (Machine machine : survivors()) {
-      LogDisk.slowRows(machine, ofNanos(400_000), link);
+      LogDisk.slowRows(machine, aRow, link);
       logsOf(machine).giveWayTo(() -> ofSeconds(1), () -> false);
     }
 

@@ -231,6 +231,16 @@ class LostZoneStoriesTest {
     countAll(cluster, 1);
   }
 
+  @Test
+  @KnownBug("D1300")
+  void norIsOneWhoseMachineHasLostItsPower() {
+    SimulatedCluster cluster = start(1, ofMinutes(1));
+    LogService restarted = restartBesideALostZone(cluster, ofSeconds(20), Machine::crash);
+    cluster.simulation().runFor(ofMinutes(2));
+
+    assertThat(restarted.status().awaited()).isEmpty();
+  }
+
   /** D1300. */
   @Test
   void itNeedsNoOperatorOnceEachGroupHasReplacedOneSeat() {

@@ -370,8 +370,8 @@ class RevisionsTest {
   void aWithdrawalOnDisksThatHaveFilledInTurnLeavesItsTopicReadable() {
     long first = nodes.say("withdrawn");
     for (Machine home : nodes.seats().subList(0, 3)) {
-      nodes.say("kept");
-      nodes.say("kept");
+      nodes.say("early beside " + home);
+      nodes.say("late beside " + home);
       LogDisk.of(home).setNearlyFull(true);
       nodes.simulation.runFor(ofSeconds(3));
     }
@@ -379,7 +379,7 @@ class RevisionsTest {
     assertThat(nodes.withdraw(first)).isInstanceOf(Receipt.Accepted.class);
     nodes.simulation.runFor(ofSeconds(10));
 
-    assertThat(nodes.history()).doesNotContain("withdrawn").filteredOn("kept"::equals).hasSize(6);
+    assertThat(nodes.history()).doesNotContain("withdrawn").filteredOn(it -> it.contains("beside")).hasSize(6);
   }
 
   @Test

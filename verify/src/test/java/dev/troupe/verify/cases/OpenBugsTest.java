@@ -14,13 +14,6 @@ import org.junit.jupiter.api.Test;
 class OpenBugsTest {
   @Test
   @Cores(2)
-  @KnownBug(value = "D2585", race = true)
-  void aWithdrawalOnFullDisksLeavesItsTopicReadable() {
-    assertPasses("open/full-disks-and-a-withdrawal");
-  }
-
-  @Test
-  @Cores(2)
   @KnownBug(value = "D2586", race = true)
   void someVolumesThatHaveMovedKeepTheirEpochs() {
     assertPasses("open/moved-comes-too-late");

@@ -6,13 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.disk.MemoryStorage.Condition;
 import dev.troupe.state.simulation.SimulatedStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A node starts on a disk that has no room for what its store must write as it opens. */
+/** A node starts on a disk that has no room for what its store must write as it opens, and no ballast. */
 class FullDiskStoriesTest {
   private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, _ -> {});
   private final Simulation simulation = cluster.simulation();
@@ -29,10 +28,10 @@ class FullDiskStoriesTest {
     simulation.runFor(ofMinutes(1));
   }
 
+  /** D1081. That would let a rolling replacement take the next disk. */
   @Test
-  @KnownBug("D1081")
-  void itBecomesReady() {
-    assertThat(WholeNode.of(full.node()).isReady()).isTrue();
+  void itIsNotReadyWithoutItsStore() {
+    assertThat(WholeNode.of(full.node()).isReady()).isFalse();
   }
 
   @Test

@@ -1,4 +1,4 @@
-"""Full disks beneath durable topics."""
+"""Withdrawals on full disks (D2585)."""
 from rig.store import *
 FINDS = ['full-disks-and-a-withdrawal']
 def full_disks_and_a_withdrawal(r, control):
