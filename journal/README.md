@@ -45,6 +45,7 @@ and the code that lost is in [experiments/](../experiments/README.md). [Bugs](bu
 - [Replacing a machine](replacing-a-machine.md) that may still be running, and keeping fencing tokens from falling.
 - [Moving seats](moving-seats.md): changing a group without losing its majority.
 - [Replacing a dead seat](replacing-a-dead-seat.md): it stops voting first, and stays only for its data.
+- [A machine vouches for its disk](a-machine-vouches-for-its-disk.md): a restart beside two dead nodes needs no operator, where shared memory proves that nothing was rolled back.
 - [Four of five after a power cut](four-of-five-after-a-power-cut.md): the absent disk counts as lost, and a restart needs ballots.
 - [Sick machines](sick-machines.md): resting by a majority's leave, detours around a cut, and leaving a bad link in a hurry.
 - [Handing over after a removal](handing-over-after-removal.md): a zone that was cut off for long took its writes with it.
@@ -80,6 +81,7 @@ and the code that lost is in [experiments/](../experiments/README.md). [Bugs](bu
 - [A batch sets off the beat](a-batch-sets-off-the-beat.md): the streams wait for the holder and the writer, and seven variants on thirty machines.
 - [Copies across zones](copies-across-zones.md): which disks may acknowledge a commit, and how a slow home catches up.
 - [Merging once](merging-once.md): one seat compares with all and the others with it, repairs give way on full cores, and what bounds large posts.
+- [Repairs with a deadline](repairs-with-a-deadline.md): why heirs were slow, and who waits for whom after a power cut.
 - [The loops of the logs](steady-logs.md): a budget for each hedge and retry, and shares of the store.
 - [The journal's own files](the-journals-own-files.md): what each torn, stale or damaged page means.
 - [Waiting once for a round](waiting-once-for-a-round.md): fewer threads and packets for a commit, and a home that is late.

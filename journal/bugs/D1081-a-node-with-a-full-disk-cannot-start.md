@@ -12,6 +12,8 @@
 
 **Cost.** After such a start, and until the next, the data folder has a link that leads nowhere. A script that reads the file by itself finds nothing.
 
-**What is left.** The case still fails, since it demands a ready node. None of its four starts exited, but only the first became ready within 25 s. In the others RocksDB had no room to open its stores, and `status` showed the node as starting and unable to use its disk. A node is ready only once `CatchUp.hasAllThereIs`, which needs an open store of shared state. In the simulator, a full disk under the logs alone did not keep it from being ready.
+**Then it did not become ready.** In three of the case's four starts RocksDB had no room to open its stores. To be ready without a store would tell a rolling replacement that the next disk may go, which could lose data.
 
-No fix was built. To be ready without a store would tell a rolling replacement that the next disk may go, which could lose data. A file that reserves room for the opening might do. `FullDiskStoriesTest#itBecomesReady` is marked, and `#itDoesOnceThereIsRoom` shows that the node needs no restart.
+**Second fix.** A data folder has a file `ballast` of 8 MiB. A start on a full disk frees half of it, and a start with room puts it back. On a disk that is into its reserve, RocksDB opens without flushing its write-ahead log, so the room that it needs does not grow with that. All four starts of `disks/full-start` now become ready. A large store was not tried.
+
+**Its test.** `BallastTest`. `FullDiskStoriesTest` has a node with no ballast left, which is ready only once there is room, and needs no restart.

@@ -8,10 +8,10 @@
 
 **What changed.** The wait used to be needed until a dead seat's whole history had been copied. It is now needed only until [one heir has merged](../replacing-a-dead-seat.md), about 50 s after the deaths. The promise of recovery and the manual say so. `status` names the nodes and the `down` command, after which the group goes on with no loss on record.
 
-**Not built.** After an orderly stop, the folder's mark shows that it is as its last start left it, and the seat could vote at once. It would have to record in which shards it voted. That would not help after a crash, and `status` already advises against a restart while nodes are missing.
+**Fix.** [The machine's memory now proves](../a-machine-vouches-for-its-disk.md) that a folder was not rolled back, after an orderly stop or a crash of the process. The new start then counts at once: as a voter, as a seat and as a home. On five real chat servers with two dead, the third was ready 8.5 s after a restart, and all rooms took posts.
 
-**Test.** `LostZoneStoriesTest#aRestartBesideALostZoneWaitsUntilAnOperatorGivesThatUp`, and `itNeedsNoOperatorOnceEachGroupHasReplacedOneSeat`.
+**Test.** `OwnDiskStoriesTest`, `SureVotersTest` and `LostZoneStoriesTest#aNodeThatRestartsOnItsOwnDiskIsNoFurtherLoss`.
 
-**Still open.** What is left is a known issue, and `LostZoneStoriesTest#aNodeThatRestartsOnItsOwnDiskIsNoFurtherLoss` is marked for it.
+**Still open.** After a reboot, or in a new pod, nothing proves it, and the group waits as above. `LostZoneStoriesTest#norIsOneWhoseMachineHasLostItsPower` is marked. The view also waits if two of three surviving voters restart at once.
 
 **Sign-ins wait too.** In the chat's checker, seed 918231 restarts one node beside two dead ones. Some 30 sign-ins then got neither an answer nor a close for 12 to 14 s, until the two were back. `ae0fa7da` does the same. By reading, `SignIn.look` counts the restarted node as in reach, although its seats do not vote.

@@ -25,6 +25,8 @@ An heir's merge now takes [a sixth of the round trips](../copies-across-zones.md
 
 Since then [one seat compares with all and the others with it](../merging-once.md), listings take a twelfth of the round trips, and repairs give way on full cores.
 
-**Why it is open.** No run on thirty machines has had all seats replaced in time. In run 13 half of the machines had finished after 85 s, since heirs fetched the blocks of only 400 logs a second. [The last change](../merging-once.md#on-thirty-machines) came after that run. An heir that is slow without saying so keeps its place.
+In run 17 the heirs' own queues held their names, on a quarter or a sixteenth of a stripe. So after one or two deaths, [merges and repairs now hurry](../repairs-with-a-deadline.md), and do less.
 
-**Test.** `PassedOverStoriesTest`, `SteadyStoriesTest` and `ReplicaPlacementTest` have the rules. None shows what is open.
+**Why it is open.** No run on thirty machines has had all seats replaced in time. An heir that is slow without saying so keeps its place.
+
+**Test.** `HeirStoriesTest`, `PassedOverStoriesTest`, `SteadyStoriesTest` and `ReplicaPlacementTest` have the rules. `HeirStoriesTest#soItIsByNodesThatAreFarSlowerWithoutSayingSo` is marked.

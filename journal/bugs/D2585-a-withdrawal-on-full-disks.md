@@ -6,6 +6,8 @@
 
 **Cause.** The notice goes to both spares and one full home, which may have a gap and repairs nothing. Only a seat without a gap answers reads of an amended log.
 
-**Why it is open.** No fix has been tried. One is to send amendments to all homes, full or not.
+**Fix.** A full home fetches the gaps of a log whose amendments wait for them, for as long as it is less than 32 MiB into its reserve. The home that filled last lacks only the notices. To send each notice to all homes would not have helped one that had missed it.
 
-**Test.** `OpenBugsTest#aWithdrawalOnFullDisksLeavesItsTopicReadable` is marked. It runs the case `open/full-disks-and-a-withdrawal` on real nodes.
+**Test.** `RevisionsTest#aWithdrawalOnDisksThatHaveFilledInTurnLeavesItsTopicReadable`, and the case `disks/full-disks-and-a-withdrawal`.
+
+**Cost.** Up to 32 MiB of a full disk's reserve, or beyond `log-disk-mb`. If another program has taken more than that on every home, the topic still waits for room.

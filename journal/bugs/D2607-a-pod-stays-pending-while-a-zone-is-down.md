@@ -6,6 +6,8 @@
 
 **Cause.** A lost zone counts as having no pods, so the chart's `maxSkew: 1` allows one pod in each other zone.
 
-**Why it is open.** A hard `maxSkew` of 2 beside a soft one of 1 passed that trial, but is not in the chart yet. Nor has the chart run in a real cluster.
+**Fix.** The hard `maxSkew` is a zone's share of `replicas`, and a soft one of 1 keeps the spread even. With that scheduler the six pods were spread evenly, and the pod was placed again within 3 s. The old chart failed the same trial. It had no kubelet.
 
-**Test.** None. It needs Kubernetes' scheduler.
+**Test.** `DeploymentsTest#theChartLetsAZoneHaveItsShareOfPodsWhileAnotherHasNone`, which only reads the chart.
+
+**Cost.** Where machines are short, pods may spread less evenly, such as three, two and one. Scaling past a multiple of `zones` changes the pods' template, and so restarts them in turn. To leave tainted machines out and demand one zone fewer would have let the chart install on two zones.

@@ -6,6 +6,8 @@
 
 **Cause.** Every shard is compared first, and all wait for the slowest machine.
 
-**Why it is open.** No fix has been tried. One is to open each shard once three seats agree.
+**What has changed.** [A node is ready once most of its seats vote](../repairs-with-a-deadline.md#after-a-power-cut), so a room waits only for its own shard. The slowest machine is asked for less, and no longer [for ever](D2820-a-merge-from-a-slow-seat-never-ends.md). None of that was run on many machines.
 
-**Test.** None. It needs many machines.
+**Why it is open.** A shard without voters needs all five seats ([D600](D600-four-of-five-go-on-without-the-only-copy.md)), so its rooms still wait for the slowest of those. Shared state waits for every member.
+
+**Test.** `SlowRestartStoriesTest`. Its `theRoomsOfThatShardRunWithinAMinute` is marked.

@@ -688,7 +688,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [N1164](N1164-an-old-idle-callback-holds-senders-back.md). An old callback of `onIdle` holds senders back for ever
 - [D1165](D1165-a-long-scheduled-run-hands-a-job-over-late.md). A job that a long `@Scheduled` run hands over at its end loses the node
 - [R1166](R1166-a-test-stops-a-child-that-has-not-begun.md). A test of supervisors may stop a child that has not begun to start
-- [D1081](D1081-a-node-with-a-full-disk-cannot-start.md). A node whose disk is full exits at its start (*open*)
+- [D1081](D1081-a-node-with-a-full-disk-cannot-start.md). A node whose disk is full exits at its start
 - [C1031](C1031-a-set-of-coded-parts-is-refused.md). A set is refused although each class in it can be compared
 - [C1032](C1032-a-wildcard-reply-cannot-be-widened.md). A reply to a wildcard or a `Recipient` cannot be widened (*open*)
 - [C1033](C1033-another-pid-spoils-a-widened-reply.md). A call with a widened reply is unreadable beside another pid
@@ -834,7 +834,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [T2575](T2575-the-onset-of-a-surge-admits-too-much.md). The onset of a surge admits over a second of work
 - [D2582](D2582-damage-to-a-table-sets-a-store-aside.md). Damage to the table or the journal sets a whole store aside (*open*)
 - [D2583](D2583-a-damaged-post-takes-its-neighbours.md). A damaged post takes its neighbours with it
-- [D2585](D2585-a-withdrawal-on-full-disks.md). A withdrawal on full disks makes its topic unreadable (*open*)
+- [D2585](D2585-a-withdrawal-on-full-disks.md). A withdrawal on full disks makes its topic unreadable
 - [D2586](D2586-recover-moved-comes-too-late.md). `recover --moved` has no effect if most voters stay on their machines (*open*)
 - [D2587](D2587-the-initial-value-erases-newer-fields.md). Committing a record's initial value erases a newer version's fields
 - [R2588](R2588-offers-overflow-a-tiny-mailbox.md). Concurrent offers overflow a very small mailbox (*open*)
@@ -850,9 +850,10 @@ Those marked *open* are not, or not wholly, fixed.
 - [W2604](W2604-a-slow-check-stalls-a-moving-room.md). One author's slow check stalls a room while it moves
 - [W2700](W2700-a-slow-node-refuses-all-its-posts.md). A slow node refuses nearly all its posts, and gains nothing by it
 - [T2605](T2605-a-hanging-export-holds-up-its-node.md). An export that hangs holds up all topics of its node (*open*)
-- [D2607](D2607-a-pod-stays-pending-while-a-zone-is-down.md). A pod stays `Pending` while a zone is down (*open*)
+- [D2607](D2607-a-pod-stays-pending-while-a-zone-is-down.md). A pod stays `Pending` while a zone is down
 - [L2608](L2608-runs-that-were-never-traced.md). Runs that failed and were never traced (*open*)
 - [L2609](L2609-a-new-cluster-stalls-on-few-cores.md). A new cluster on few cores makes no progress at first (*open*)
+- [D2820](D2820-a-merge-from-a-slow-seat-never-ends.md). A merge from a very slow seat never ends
 - [L2610](L2610-much-data-makes-a-restart-slow.md). Much data makes a restart of all nodes slow (*open*)
 - [C2611](C2611-bursts-end-streams.md). Bursts that nothing paces end streams or fill the heap
 - [W2612](W2612-push-misses-a-member-whose-link-broke.md). Push misses a member whose connection has just broken

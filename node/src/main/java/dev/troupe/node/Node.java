@@ -83,7 +83,8 @@ public interface Node extends Processes, Names, Persistence, PubSub, AutoCloseab
    *
    * <p>It does not say that the cluster is well. If all three homes of a key have restarted and
    * another node of its group is away, reads of that key fail though every node in reach is ready.
-   * {@code bin/troupe status} then names the node that they wait for.
+   * {@code bin/troupe status} then names the node that they wait for. After a restart of all, some
+   * entities may likewise still wait for a slow node of their shard.
    */
   boolean isReady();
 

@@ -379,7 +379,10 @@ class RevisionsTest {
     assertThat(nodes.withdraw(first)).isInstanceOf(Receipt.Accepted.class);
     nodes.simulation.runFor(ofSeconds(10));
 
-    assertThat(nodes.history()).doesNotContain("withdrawn").filteredOn(it -> it.contains("beside")).hasSize(6);
+    assertThat(nodes.history())
+        .doesNotContain("withdrawn")
+        .filteredOn(it -> it.contains("beside"))
+        .hasSize(6);
   }
 
   @Test

@@ -11,7 +11,10 @@ import dev.troupe.state.simulation.SimulatedStorage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A node starts on a disk that has no room for what its store must write as it opens, and no ballast. */
+/**
+ * A node starts on a disk that has no room for what its store must write as it opens, and no
+ * ballast.
+ */
 class FullDiskStoriesTest {
   private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, _ -> {});
   private final Simulation simulation = cluster.simulation();
