@@ -6,7 +6,7 @@
 
 | Part | What the marks have | What the next start may do |
 | --- | --- | --- |
-| Membership (`Succession`) | Hashes of the saved view and ballot, and the starts that have had them without a break | Begin an epoch with two voters that still run (`SureVoters`) |
+| Membership (`WitnessedDisk`) | Hashes of the saved view and ballot, and the starts that have had them without a break | Begin an epoch with two voters that still run (`SureVoters`) |
 | Logs (`StoreWitness`) | The journal's identity and end, set before each answer, and the shards in which it voted | Vote in the seats that its name has had ever since. It still merges before it is ready |
 | Shared state (`StoreWitness`) | The same for its store, and the shards that it had caught up on | Count itself as the home that has caught up. It still absorbs all members in reach |
 

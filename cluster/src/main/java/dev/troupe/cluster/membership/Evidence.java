@@ -10,7 +10,7 @@ import java.util.Optional;
  * @param stopped the incarnation that noted in its data folder that it had stopped
  * @param confirmed whether an operator has said that no other node of its name is running
  * @param continues the incarnations of which it surely has all views and ballots; see {@link
- *     Succession}
+ *     WitnessedDisk}
  */
 public record Evidence(
     NodeLocation location, Optional<Long> stopped, boolean confirmed, List<Long> continues) {

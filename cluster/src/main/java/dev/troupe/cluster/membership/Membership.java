@@ -75,7 +75,7 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
   private final Heartbeats heartbeats;
   private final RollbackDetector pulses;
   private final Starts starts;
-  private final Succession succession;
+  private final WitnessedDisk witnessed;
   private final Marks admission;
   private final Standing standing;
   private final Declarations declarations;
@@ -142,9 +142,9 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
     confirmedAt = host.nanoTime() - CONFIRMED_FOR.toNanos();
     finalizeUntil = host.nanoTime();
     peers = new ConnectedPeers(host);
-    succession = new Succession(host, disk);
+    witnessed = new WitnessedDisk(host, disk);
     admission = StoreWitness.admissionOf(host);
-    agreements = new Agreements(host, succession, settings.versions(), this::onAgreementsChange);
+    agreements = new Agreements(host, witnessed, settings.versions(), this::onAgreementsChange);
     heartbeats = new Heartbeats(host);
     pulses = new RollbackDetector(host, disk);
     starts = new Starts(host, disk);
@@ -153,7 +153,7 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
     gossip = new Gossip(host, peers, agreements, heartbeats, this::report);
     Reconfigurer reconfigurer = new Reconfigurer(self, heartbeats, settings.repairAfter());
     voting = new Voting(host, peers, agreements, heartbeats, gossip, reconfigurer);
-    ballots = new Ballots(host, succession, this::onAgreementsChange);
+    ballots = new Ballots(host, witnessed, this::onAgreementsChange);
     acceptor = new EpochAcceptor(host, peers, agreements, voting, ballots);
     proposer =
         new EpochProposer(
@@ -325,7 +325,7 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
 
   private void onLoaded() {
     loaded = true;
-    continues = succession.begin();
+    continues = witnessed.begin();
     membersOnDisk = Set.copyOf(agreements.known().view().members().keySet());
     predecessor = Removals.predecessor(host.self().name(), agreements.known(), evidence());
     peers.others().forEach(gossip::tell);

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  *
  * <p><b>Invariant:</b> once both files were read, they have all that the listed starts have saved.
  */
-final class Succession implements Disk {
+final class WitnessedDisk implements Disk {
   private static final List<String> FILES = List.of(AgreementStore.FILE, Ballots.FILE);
 
   /** Each file has two marks: for what was last written, and for a write that is under way. */
@@ -27,7 +27,7 @@ final class Succession implements Disk {
   private final Marks marks;
   private final long self;
 
-  Succession(Host<?> host, Disk disk) {
+  WitnessedDisk(Host<?> host, Disk disk) {
     this.disk = disk;
     marks = host.marks(Membership.NAME);
     self = host.self().id().incarnation();
