@@ -531,7 +531,7 @@ public final class Membership implements Protocol<MembershipMessage>, LogRegistr
         handover.custody(),
         requests,
         host.nanoTime() - finalizeUntil < 0 ? settings.versions().newest() : 0,
-        agreements.known().number());
+        isDiskFailing() ? agreements.known().number() : 0);
   }
 
   private Evidence evidence() {

@@ -33,7 +33,8 @@ import java.util.stream.Stream;
  * @param custody what it tells of shared state
  * @param requests what else it wants of the leader
  * @param wantedVersion its newest, while an operator wants the cluster to speak that, or else 0
- * @param known the number of the newest agreement that it has come across, saved or not
+ * @param known the number of the newest agreement that it has come across, if its disk fails, or
+ *     else 0
  */
 public record Report(
     Member member,

@@ -120,7 +120,8 @@ final class Voting {
     long knowing =
         voters.stream()
             .flatMap(voter -> heartbeats.report(voter).stream())
-            .filter(report -> report.voting() == epoch && report.known() == committed.number())
+            .filter(report -> report.voting() == epoch)
+            .filter(report -> Math.max(report.saved(), report.known()) == committed.number())
             .count();
     return !SureVoters.mayBeContinued(agreements.released(), voters) || knowing > voters.size() / 2;
   }
