@@ -39,7 +39,7 @@ A fixed 4 s was too late on a starved node. Telling 2,000 sockets took 0.6 to 1.
 - A process hears `Suspended` only in a turn, and after the mail that it has. A `Reader` is not suspended at all. Only `Lateness.watch` has the bound.
 - Posts that an `Audience` holds back lose their dates, and a session's own timers have none. On a node that is late with nothing else, such a signal can take 6 s.
 - A quick subscriber that shares its behaviour's class with a computing crowd waits in the same braked lanes, and is not suspended for that.
-- A node that stays behind keeps its clients, and they stay not live.
+- A node that stays behind kept its clients, until it learnt to [shed them](shedding-clients.md).
 
 ## Cost
 

@@ -10,6 +10,8 @@
 
 **Test.** `LateNodeTest` and `LateSubscriberTest` hold the workers while the network runs. `DatedMailTest` has the dates. The cases are in `verify/cases/lateness`.
 
+**What is open.** A library's `Reader` is not suspended in a lapse, and a subscriber hears `Suspended` only after the mail that it has. Suspending the feeds would not do: the next late frame makes a reader live again, and the chat's clients would get a notice for each room beside `interrupted`. An application must tell its clients through `Lateness.watch`, as the chat does. `LateSubscriberTest#aReaderIsToldToo` is marked.
+
 ## W2480. The fix suspended the bystanders of subscribers that compute
 
 **Found by** a model's test of the fix through the public API. Release 0.1.0 does not have it.

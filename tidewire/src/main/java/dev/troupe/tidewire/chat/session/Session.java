@@ -288,8 +288,9 @@ public final class Session extends Trust
   @Override
   public void onDown(Context<SessionMessage> self, Down down) throws Exception {
     forwarder = null;
-    if (chat.isBehind()) {
-      interruptForNow(self, down.reason()); // The queues take the time that a grace would need.
+    // The queues, or the silence that a lost suspension was about, take the time of a grace.
+    if (chat.isBehind() || chat.disconnections().hasANodeFallenSilent()) {
+      interruptForNow(self, down.reason());
     } else if (isSignedIn()) {
       beginGrace(self, down.reason());
     }
