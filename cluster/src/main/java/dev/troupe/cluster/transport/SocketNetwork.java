@@ -33,7 +33,6 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
@@ -61,7 +60,6 @@ final class SocketNetwork implements Network {
   private final @Nullable HandshakeGuard handshakes;
   private final HostResolver resolver;
   private volatile @Nullable Scheduler workers;
-  private volatile BooleanSupplier lacksCores = () -> false;
   private volatile boolean outOfMemory;
 
   SocketNetwork(
@@ -85,10 +83,6 @@ final class SocketNetwork implements Network {
   void shareWith(Scheduler workers) {
     this.workers = workers;
     loop.shareWith(workers);
-  }
-
-  void saveCoresWhile(BooleanSupplier lacksCores) {
-    this.lacksCores = lacksCores;
   }
 
   @Override
@@ -189,7 +183,7 @@ final class SocketNetwork implements Network {
 
   @Override
   public boolean isShortOfCores() {
-    return coreUse.isHigh(nanoTime()) || lacksCores.getAsBoolean();
+    return coreUse.isHigh(nanoTime());
   }
 
   @Override

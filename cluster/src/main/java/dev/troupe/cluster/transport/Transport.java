@@ -22,7 +22,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -134,11 +133,6 @@ public final class Transport implements AutoCloseable {
    */
   public void shareWith(Scheduler workers) {
     network.shareWith(workers);
-  }
-
-  /** The streams keep to a longer beat while that is true, as they do on full cores. */
-  public void saveCoresWhile(BooleanSupplier lacksCores) {
-    network.saveCoresWhile(lacksCores);
   }
 
   /** See {@link StreamManager#takeDetours}. */

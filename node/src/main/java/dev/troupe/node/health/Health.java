@@ -92,7 +92,6 @@ public final class Health implements Protocol<HealthMessage> {
   /** Nodes that share their cores are all squeezed, and that alone is no sickness. */
   private volatile boolean isOnlySqueezed;
 
-  private volatile boolean lacksCores;
   private double useBeforeYielding;
   private long lackedCoresAt;
   private long sickAt;
@@ -120,11 +119,6 @@ public final class Health implements Protocol<HealthMessage> {
   /** Those of the last second. A cluster of fewer than three does not measure them. Thread-safe. */
   public Examination.Cores cores() {
     return symptoms.ofCores.cores();
-  }
-
-  /** Whether its work has lately waited for cores that others have. Thread-safe. */
-  public boolean lacksCores() {
-    return lacksCores;
   }
 
   /** False while it only yields. Thread-safe. */
@@ -233,10 +227,10 @@ public final class Health implements Protocol<HealthMessage> {
         examination.poorLinks().thenAcceptAsync(it -> it.forEach(this::complain), host::execute);
     // Who rests from worse has no kept processes, and who yields must first end that.
     boolean isOfOtherPlaces = found != null && ailment != null && !sharePlaces(found, ailment);
-    lacksCores = found == Ailment.CORES;
+    boolean lacksCores = found == Ailment.CORES;
     isOnlySqueezed = lacksCores && !symptoms.ofCores.isStarved();
     if (isYielding()) {
-      lookAtYield(now);
+      lookAtYield(lacksCores, now);
     }
     if (found != null && !isOfOtherPlaces) {
       sickAt = now;
@@ -263,7 +257,7 @@ public final class Health implements Protocol<HealthMessage> {
   }
 
   /** A node that is well only because its work has gone would fall ill as that came back. */
-  private void lookAtYield(long now) {
+  private void lookAtYield(boolean lacksCores, long now) {
     lackedCoresAt = lacksCores ? now : lackedCoresAt;
     rest.setHasRoom(symptoms.ofCores.keepsUp());
     if (symptoms.ofCores.wouldBeSqueezedBy(useBeforeYielding)

@@ -194,7 +194,6 @@ class HealthTest implements Scenario {
     cluster.runUntil(ofSeconds(6), squeezed.health::isYielding);
     cluster.runFor(ofSeconds(10));
     assertThat(squeezed.hasRoom).isFalse();
-    assertThat(squeezed.health.lacksCores()).isTrue();
 
     squeezed.used = 0.2;
     squeezed.stolen = 0.25;
