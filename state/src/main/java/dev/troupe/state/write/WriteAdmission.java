@@ -39,13 +39,13 @@ public final class WriteAdmission {
 
   /**
    * Where answers are slow, as after the loss of a zone, that window would take minutes over a
-   * crowd. So much may start in each beat all the same, which is 20,000 entries a second: more than
+   * crowd. So much may start in each beat all the same, which is 40,000 entries a second: more than
    * a node can sign in.
    */
-  private static final int PRESENCE_A_BEAT = 4096;
+  private static final int PRESENCE_A_BEAT = 8192;
 
-  /** Enough for that rate while an answer takes 0.6 s. */
-  private static final int MOST_PRESENCE = 3 * PRESENCE_A_BEAT;
+  /** Enough for that rate while an answer takes 0.4 s. */
+  private static final int MOST_PRESENCE = 2 * PRESENCE_A_BEAT;
 
   private static final Duration BETWEEN_CHECKS = Duration.ofMillis(50);
 

@@ -46,7 +46,7 @@ class CrowdedWritesTest {
 
     for (int step = 0; step < 60; step++) {
       var _ = late().add(step);
-      for (int i = 0; i < 750; i++) {
+      for (int i = 0; i < 1500; i++) {
         Presence<Integer> presence = story.on(writer).presence("online/" + i % 20, Integer.class);
         crowd.add(presence.track(processes.spawn(_ -> {}), i));
       }

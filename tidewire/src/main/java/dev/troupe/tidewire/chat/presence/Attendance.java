@@ -18,7 +18,7 @@ import java.util.function.Function;
  */
 public final class Attendance {
   /** About as many as can start within their deadline. */
-  private static final int MOST_IN_FLIGHT = 32_768;
+  private static final int MOST_IN_FLIGHT = 65_536;
 
   private static final Duration BETWEEN_WRITES = Duration.ofSeconds(1);
 
