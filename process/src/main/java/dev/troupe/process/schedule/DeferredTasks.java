@@ -33,6 +33,9 @@ final class DeferredTasks {
   /** A crowd that is let in by slices leaves shorter gaps. */
   private static final long BETWEEN_CROWDS_NANOS = 1_000_000_000;
 
+  /** On a node that is full, its slices are large and far apart. */
+  private static final long BETWEEN_STARVED_CROWDS_NANOS = 3_000_000_000L;
+
   /** Overdue signals leave live work an eighth of the time. */
   static final int OVERDUE_TO_LIVE = 7;
 
@@ -77,7 +80,8 @@ final class DeferredTasks {
   /** For the watchdog, in each tick. Returns whether a crowd waits, and is not yet starved. */
   boolean onLook(long now) {
     boolean goesOn = now - backlogSeenAt < BETWEEN_BACKLOGS_NANOS;
-    boolean isOfOneCrowd = now - backlogSeenAt < BETWEEN_CROWDS_NANOS;
+    boolean isOfOneCrowd =
+        now - backlogSeenAt < (isStarved ? BETWEEN_STARVED_CROWDS_NANOS : BETWEEN_CROWDS_NANOS);
     if (hasBacklog()) {
       crowdBegan = isOfOneCrowd ? crowdBegan : now;
       backlogBegan = goesOn ? backlogBegan : now;

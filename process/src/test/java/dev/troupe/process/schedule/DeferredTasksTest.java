@@ -122,9 +122,9 @@ class DeferredTasksTest {
     for (int i = 0; i < 500; i++) {
       assertThat(deferred.poll(0)).isNotNull();
     }
-    look(deferred, began, 6200, 6900);
+    look(deferred, began, 6200, 8900);
     assertThat(deferred.timesLive()).as("a short gap does not end it").isEqualTo(3);
-    look(deferred, began, 6900, 7300);
+    look(deferred, began, 8900, 9300);
 
     assertThat(deferred.timesLive()).isOne();
   }
