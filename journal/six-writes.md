@@ -27,8 +27,13 @@ One thing shows. A log's size counts the newest block only once another follows.
 | The same at three eighths, on nine cores and a disk that others used | 6.2 | 69% |
 | and gathering | 6.3 | 69% |
 | The empty commit, on three machines of eight old cores with a disk each | 6.27 | 61% |
+| The empty commit, as in the first row | 7.3 | 48% |
+| and gathering, on another machine | 7.4 | 50% |
+| The same with the files in memory, for 15 s | | 100%, at a p99 of 39 ms |
 
-Each ran once. The first and the last are counted by the disks, and the others by the threads' `write_bytes`.
+Each ran once. The runs at full size are counted by the disks, and the others by the threads' `write_bytes`. The three on one shared disk at full size, and the two on nine cores, failed their audits on refusals.
+
+**A disk that is full gets more writes.** The empty commit then waits half a second too, and a busy room's newest block is large. With a sixteenth of the size and disks that were held to half of that load, heads' rows were 4.8% of the posted bytes. By counting that makes 6.8 writes. The rest of the 7.4 is not traced.
 
 **Gathering.** On those three machines the slowest node's memory for changes was full. With a heap of 4 GB a shard has 350 kB, and its stripe synced after each. Now a stripe that is behind goes on to the next shards first. These are [one seat's store](../experiments/store-threads) alone, at the full rate with that memory, on files in memory with a delay for each sync:
 
@@ -39,7 +44,7 @@ Each ran once. The first and the last are counted by the disks, and the others b
 | 8 ms | Before | 310 | 94% | 118 to 139 |
 | | After | 100 | 100% | 3 |
 
-**Safety.** With an empty commit after every block, 60 fresh seeds of `durable-topics` passed. Of 60 of `expiry`, one failed in the way of [S2576](bugs/S2576-an-erased-early-post-comes-back.md), which was open and failed 5 of 160 without.
+**Safety.** With an empty commit after every block, 90 fresh seeds of `durable-topics` passed, and so did the stories of edits and erasures. Of 60 of `expiry`, one failed in the way of [S2576](bugs/S2576-an-erased-early-post-comes-back.md), which was open and failed 5 of 160 without. After that fix, 100 passed. On three real nodes with large posts, a kill and a restart, all 3,120 rooms were read back whole.
 
 ## The flood
 
@@ -56,7 +61,16 @@ A third of the burst was zeros for the journal's new segments ([D2791](bugs/D279
 
 Others used that disk too, so the bytes are the firmer figure.
 
-**What refused work costs.** At a fifth of the size, on four nodes of two cores, half of the posts were refused. The benchmark's own threads, which make each post and ask the door, went from 0.10 cores to 0.24 for eight times the posts. That is 7% of a node, and the same in its best seconds. Retries ended 3 s after the flood.
+| The whole flood, once each, on two machines and with others' changes between | Accepted a second | Below its best | Calm after, s |
+| --- | --- | --- | --- |
+| Before | 209,000 | 11.2% | 1 |
+| After | 232,000 | 13.6% | 2 |
+
+So the aim of 10% is missed. The store stalled for four seconds in place of ten, and the best rose from 236,000 to 269,000.
+
+**What refused work costs.** At a fifth of the size, on four nodes of two cores, half of the posts were refused. The benchmark's own threads, which make each post and ask the door, went from 0.10 cores to 0.24 for eight times the posts. That is 7% of a node, of which refused retries were about a seventh. Retries ended 3 s after the flood.
+
+The best seconds came about 20 s into the flood, there and in the last run at full size, and were an eighth above the earlier ones. That is when `retry_after_ms` has outgrown the clients' patience, so that retries cease, and also when the compiler has calmed down. Which of the two it is, is not traced.
 
 **Wrong guesses**
 
@@ -67,7 +81,8 @@ Others used that disk too, so the bytes are the firmer figure.
 ## What stands in the way
 
 - **Cores, on those three machines.** At 61% of the load 5.9 of their 8 cores were busy: 4.5 for the node, and the rest for the tunnels of their network. So all of it would take over nine. The disks were busy for 40% of the time.
+- **One disk for three nodes** took about 880 MB a second, where six writes of the whole load are 1,430.
 - **Fresh pages.** The store's largest cost there was 0.45 cores in which the kernel cleared pages for the volumes' cache, on a machine that had just started. Direct writes would spare that, but recent history would then come from the disk, and a stripe would wait for each write.
 - **The door** never sees calm in this shape, which has no ramp. So it aims at 15 ms for a probe, which waits in the streams behind 2 MB of posts. It refused with two cores idle.
-- **One room** takes 111 to 128 MB a second, for its [one commit in flight](volumes.md#not-built). That is unchanged.
+- **One room** takes 111 to 128 MB a second, for its [one commit in flight](volumes.md#not-built). That is unchanged. `shapes/busy-room-of-large-posts` offers its room a tenth of that. On four cold nodes of two cores it lost nothing, but failed its audit: readers were up to 20 s behind after the kill, with idle cores and empty queues in the store. That is not traced.
 - **A shared disk, in a flood.** Four seats still write 440 MB a second.
