@@ -849,6 +849,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [N2601](N2601-sends-by-name-are-lost-as-a-node-closes.md). Sends by name are lost as their node closes
 - [W2604](W2604-a-slow-check-stalls-a-moving-room.md). One author's slow check stalls a room while it moves
 - [W2700](W2700-a-slow-node-refuses-all-its-posts.md). A slow node refuses nearly all its posts, and gains nothing by it
+- [W2701](W2701-gathered-frames-wait-for-a-late-loop.md). Frames wait for a late event loop, and no deadline sees them
 - [T2605](T2605-a-hanging-export-holds-up-its-node.md). An export that hangs holds up all topics of its node (*open*)
 - [D2607](D2607-a-pod-stays-pending-while-a-zone-is-down.md). A pod stays `Pending` while a zone is down
 - [L2608](L2608-runs-that-were-never-traced.md). Runs that failed and were never traced (*open*)

@@ -12,4 +12,4 @@ it.posting.rate = CALM;
 r.log("the surge is over");
 const calmAt = r.now(), isBack = () => it.figures().live === it.timed.length && it.isUpToDate();
 while (!isBack() && r.now() - calmAt < r.knob("FOR", 45) * 1000) await it.watch(5);
-r.verdict(!isBack() || Object.keys(r.wrong).length, `${r.now() - calmAt} ms after the surge, ${it.figures().live} of ${it.timed.length} timed clients are live, and the median one is ${it.figures().behindMs} ms behind ${JSON.stringify(r.wrong)}`);
+r.verdict(!isBack() || it.figures().late > 0 || Object.keys(r.wrong).length, `${it.figures().late} clients were told late. ${r.now() - calmAt} ms after the surge, ${it.figures().live} of ${it.timed.length} timed clients are live, and the median one is ${it.figures().behindMs} ms behind ${JSON.stringify(r.wrong)}`);

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * What all connections of a gateway share.
  *
  * @param unreadOfAll the bytes that wait for all clients together, where a shared frame counts once
+ * @param loopsLateUntil until when no frame is left to an event loop, by {@link System#nanoTime}
  */
 record Service(
     Node node,
@@ -16,7 +17,8 @@ record Service(
     Limits limits,
     Roster roster,
     RecentPosts recentPosts,
-    AtomicLong unreadOfAll) {
+    AtomicLong unreadOfAll,
+    AtomicLong loopsLateUntil) {
   boolean takesClients() {
     return chat.hasStarted() && chat.takesSignIns() && !roster.isFull();
   }

@@ -110,6 +110,16 @@ final class SocketClient implements Client {
   }
 
   @Override
+  public void onPageBegins() {
+    outbox.beginPage();
+  }
+
+  @Override
+  public void onPageEnds() {
+    outbox.endPage();
+  }
+
+  @Override
   public void awaitCapacity() {
     outbox.awaitCapacity();
   }

@@ -228,9 +228,12 @@ public final class Session extends Trust
       if (following.lateRooms() instanceof LateRooms late) {
         late.onUpdate(update);
       }
-      boolean isPaced =
-          update instanceof Update.Page || (update instanceof Update.Head && following.isInBulk());
-      reader.onUpdate(update, isPaced ? this::replay : this);
+      if (update instanceof Update.Page) {
+        replayPage(update);
+      } else {
+        boolean isPaced = update instanceof Update.Head && following.isInBulk();
+        reader.onUpdate(update, isPaced ? this::replay : this);
+      }
     }
     if (changes != null && changes.has(update.topic())) {
       changes.of(update.topic()).review();
@@ -251,6 +254,15 @@ public final class Session extends Trust
   @Override
   public List<?> readAhead() {
     return client.readAhead();
+  }
+
+  private void replayPage(Update<Post> page) throws Exception {
+    client.onPageBegins();
+    try {
+      reader.onUpdate(page, this::replay);
+    } finally {
+      client.onPageEnds();
+    }
   }
 
   private void replay(Event<Post> event) throws Exception {

@@ -225,6 +225,16 @@ final class WatchedClient extends AtomicInteger implements Client {
   }
 
   @Override
+  public void onPageBegins() {
+    client.onPageBegins();
+  }
+
+  @Override
+  public void onPageEnds() {
+    client.onPageEnds();
+  }
+
+  @Override
   public void awaitCapacity() {
     long began = beginCall();
     client.awaitCapacity();
