@@ -303,7 +303,8 @@ final class Crowd {
   /** A node that is about to go has but one way out, or a client could come back twice. */
   private void tryElsewhere(Recorder client) {
     if (departure instanceof Departure leaving) {
-      handOver(client, leaving::departed);
+      Consumer<Recorder> enrol = leaving::enrol; // The saving may not have come to it yet.
+      handOver(client, enrol.andThen(leaving::departed));
     } else if (trips instanceof Trips way
         && whereabouts.next(client.userNumber(), client.device(), stage.index()).orElse(null)
             instanceof Whereabouts.Trip trip) {

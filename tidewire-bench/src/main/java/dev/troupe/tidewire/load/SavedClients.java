@@ -123,7 +123,7 @@ final class SavedClients {
       }
       case CONCLUDED -> saved(client).posts.remove(numbers[0]);
       case DEPARTED -> {
-        saved(client).displacedAt = numbers[0];
+        saved(client).displacedAt = Math.max(faultAt, numbers[0]); // A refused one may go early.
         departed.add(client);
       }
       case ALL_SAVED -> hasAll = true;
