@@ -7,7 +7,7 @@
 1. **A replay is cheap.** It goes out 16 KiB at a time, a text is copied in runs, and an equal post finds the frame of another page.
 2. **Readers that lag slow their rooms.** A lapsed node holds a busy topic's probe for 4 s. That slows only topics whose readers are mostly there.
 3. **A node is *behind*** if the mean of its [backlog](telling-from-outside.md) over a second is 1 s, or 100 ms while it is denied a fifth of its cores. It then asks its peers each second how they fare. Calm nodes say nothing.
-4. **It refuses sign-ins** after two such seconds, or two in which a sign-in takes a second, but only while half of its peers have at most half of its wait. So the node that is best off never refuses, and a crowd flows to the quicker half.
+4. **It refuses sign-ins** after two such seconds, or two in which a sign-in takes a second, and for three seconds at least. But most of its peers, or half if it is starved, must have had at most half of its wait for a while. So the node that is best off never refuses, and a crowd flows to the quicker half.
 5. **It sheds whole users** after three, unless its backlog is shrinking by a fifth a second. The share is 0.5% a second, and 1% more for each second behind, and up to 2% more for denied cores: 5% at most. Peers grant sign-ins by their idle cores, divided among those that ask.
 6. **It goes on refusing** until it has had idle cores for 5 s.
 
@@ -33,6 +33,13 @@ Each is one run on eight cores of a busy machine. Its calm load took 1.7 of the 
 | Release 0.1.0, by its report | Not after 60 |
 | A cheap replay, and shedding | 45 |
 | And a probe that is held for the backlog | 43 |
+| Held for 4 s | 46 |
+
+The case looks every 5 s and gives up after 45, so these passed with nothing to spare. Its script took a whole core to read the replay, and the other nodes had little room. **Holding the probe showed no gain here:** the lapse comes 4 s into the surge, and the rooms refused only a third of the posts in its last 5 s. All three runs had [W2701](bugs/W2701-gathered-frames-wait-for-a-late-loop.md).
+
+In `three-starved` all 2,500 clients were live within a second of its end, twice. 403 and 222 had moved, and none more than twice.
+
+On thirty machines, run 18 had the first version and other changes. Its calm p99 was 241 ms against 696, and the zone took 45 s against 62. Six nodes shed 4,000 to 66,000 clients each. It still had 21,458 sign-ins of over 5 s, 78% of them on one node.
 
 The changes were not timed one by one. In a replay the node delivered 125,000 to 190,000 posts a second, against the 45,000 to 65,000 of the bug's report.
 
@@ -42,6 +49,7 @@ The changes were not timed one by one. In a replay the node delivered 125,000 to
 - **The probe was held for as long as the backlog.** That leaves out the wait in the streams, and the rooms accepted as much as before.
 - **Denied cores meant a starved node.** Nodes that share cores deny them to each other, and refused in turn for a second or two. A peer must now have more idle cores than the asker.
 - **A starved node took clients in each good second.** In `three-starved` 27 of 2,500 clients moved twice.
+- **One second's figures were enough to compare nodes.** In run 18 the doors reopened every second or two, and at each lapse, whose telling delays a round. In `dense-death` all three survivors refused in turn. A refusal now lasts, a long wait is remembered, and equals need a majority.
 
 ## The benchmark's clients
 
@@ -56,4 +64,4 @@ The forwarders' late timer is gone, and they, the sessions, the guard and sheddi
 - A client knows nothing of the grants. It finds room by being refused, and each refusal doubles its backoff.
 - A dense node sheds half a percent a second, so a theft of 20 s is over before that has helped.
 - After a lost zone the survivors are idle for 13% of the time, so they grant nearly nothing, and only refusals steer.
-- In `stays-behind` the case's own script takes a whole core to read the replay. In two runs some of its clients then counted as late, with pings of 5 s. It is not traced whether they waited in the script or in the gateway's loop.
+- In run 18 about 1,300 sign-ins on one lapsed node took 20 to 56 s. Sessions that have yet to be live are shed no sooner than others.

@@ -33,10 +33,16 @@ final class Broker implements Behavior<ReliefMessage> {
   /** A peer may have no broker yet, or none at all. One that starts later greets by itself. */
   private static final Duration BETWEEN_GREETINGS = Duration.ofSeconds(10);
 
-  /** An offer or a question counts for so long. */
+  /**
+   * An offer counts in so many rounds. By the clock, it would miss one that telling of a lapse
+   * delays.
+   */
+  private static final int ROUNDS_OF_AN_OFFER = 2;
+
+  /** A question counts for so long. */
   private static final long LIFETIME = Duration.ofMillis(2500).toNanos();
 
-  private record Received(Vacancy vacancy, long at) {}
+  private record Received(Vacancy vacancy, long round) {}
 
   private final Cluster cluster;
   private final Supplier<Strain> strain;
@@ -49,6 +55,8 @@ final class Broker implements Behavior<ReliefMessage> {
 
   /** The peers that share this node's room, and when each last asked. */
   private final Map<NodeId, Long> askedAt = new HashMap<>();
+
+  private long round;
 
   /** {@code isOpen} says whether a client could sign in here, were the node not pressed. */
   Broker(
@@ -80,7 +88,7 @@ final class Broker implements Behavior<ReliefMessage> {
     switch (message) {
       case Hello(var sender) -> brokers.put(sender.node(), sender);
       case Ask ask -> answer(self, ask, now);
-      case Offer offer -> offers.put(offer.sender().node(), new Received(offer.vacancy(), now));
+      case Offer offer -> offers.put(offer.sender().node(), new Received(offer.vacancy(), round));
       case Round _ -> onRound(self, now);
     }
   }
@@ -95,14 +103,15 @@ final class Broker implements Behavior<ReliefMessage> {
       askedAt.put(ask.sender().node(), now);
       part /= askedAt.size();
     }
-    ask.sender().send(new Offer(self.pid(), new Vacancy(own.waitMillis(), part)));
+    ask.sender().send(new Offer(self.pid(), new Vacancy(shedding.recentWaitMillis(), part)));
   }
 
   private void onRound(Context<ReliefMessage> self, long now) {
     Set<NodeId> peers = cluster.reachable().stream().map(Member::id).collect(Collectors.toSet());
     brokers.keySet().retainAll(peers);
     greetedAt.values().removeIf(at -> now - at >= BETWEEN_GREETINGS.toNanos());
-    offers.values().removeIf(it -> now - it.at() >= LIFETIME);
+    round++;
+    offers.values().removeIf(it -> round - it.round() > ROUNDS_OF_AN_OFFER);
     askedAt.values().removeIf(at -> now - at >= LIFETIME);
     for (NodeId peer : peers) {
       if (!brokers.containsKey(peer) && greetedAt.putIfAbsent(peer, now) == null) {

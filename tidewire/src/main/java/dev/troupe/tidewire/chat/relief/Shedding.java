@@ -5,10 +5,10 @@ import java.util.Collection;
 /**
  * Decides in each round whether a node refuses sign-ins, and how many of its clients it sends away.
  *
- * <p>Invariant: a node does either only while half of its peers are far better off. So the node
- * that is best off never refuses, and a load that is too much for all moves nobody. It sends away
- * no more than its peers have granted, and only while it refuses, so none of them comes straight
- * back.
+ * <p>Invariant: a node does either only if half of its peers have just been far better off. So the
+ * node that is best off never refuses, and a load that is too much for all moves nobody. It sends
+ * away no more than its peers have granted, and only while it refuses, so none of them comes
+ * straight back.
  */
 final class Shedding {
   /**
@@ -24,6 +24,11 @@ final class Shedding {
   /** One pause of the JVM spoils one round. */
   private static final int ROUNDS_TO_REFUSE = 2;
 
+  /**
+   * A node that is far behind has a good round now and then, and one in which it reads no offer.
+   */
+  private static final int ROUNDS_OF_A_REFUSAL = 3;
+
   /** The survivors of a death catch up within so many rounds of each other. */
   private static final int ROUNDS_TO_SHED = 3;
 
@@ -38,6 +43,9 @@ final class Shedding {
 
   /** A backlog that shrinks to this in a round is mending, and needs no further help. */
   private static final double MENDING = 0.8;
+
+  /** A long wait is remembered, or one good second would draw all of a crowd here. */
+  private static final double FADING = 0.8;
 
   private static final double LEAST_SHARE = 0.005;
 
@@ -62,12 +70,19 @@ final class Shedding {
 
   private final int cores;
   private Strain last = Strain.NONE;
+  private long recentWaitMillis;
   private int roundsPressed;
+  private int roundsLeftToRefuse;
   private int roundsBehindAlone;
   private int roundsSinceShedding = ROUNDS_OF_REFUSAL_AFTERWARDS;
 
   Shedding(int cores) {
     this.cores = cores;
+  }
+
+  /** What this node tells its peers that a new client would have to wait. */
+  long recentWaitMillis() {
+    return recentWaitMillis;
   }
 
   /** How many sign-ins a second a node can take beside its own, from all its peers together. */
@@ -82,7 +97,10 @@ final class Shedding {
   Verdict onRound(Strain own, Collection<Vacancy> offers, int peers) {
     long better = Math.max(SHORT_WAIT_MILLIS, own.waitMillis() / 2);
     long betterOff = offers.stream().filter(offer -> offer.waitMillis() <= better).count();
-    boolean isAlone = betterOff > 0 && 2 * betterOff >= peers;
+    // Among equals the waits of a crowd differ by chance, and two of three must not both refuse.
+    boolean isAlone =
+        2 * betterOff > peers || (betterOff > 0 && 2 * betterOff == peers && own.isStarved());
+    recentWaitMillis = Math.max(own.waitMillis(), (long) (FADING * recentWaitMillis));
     int granted = offers.stream().mapToInt(Vacancy::signInsASecond).sum();
     boolean isMending = own.backlogMillis() <= MENDING * last.backlogMillis();
     last = own;
@@ -92,6 +110,7 @@ final class Shedding {
     roundsBehindAlone = Math.clamp(roundsBehindAlone + (couldShed ? 1 : -1), 0, ROUNDS_TO_SHED);
     if (roundsBehindAlone == ROUNDS_TO_SHED && !isMending) {
       roundsSinceShedding = 0;
+      roundsLeftToRefuse = ROUNDS_OF_A_REFUSAL;
       int affordable = (int) Math.ceil((1 - own.deniedShare()) * cores * ENDS_A_CORE_SECOND);
       return new Verdict(true, shareToShed(own), Math.min(granted, affordable));
     }
@@ -99,12 +118,14 @@ final class Shedding {
       roundsSinceShedding = own.isSqueezed() ? 0 : roundsSinceShedding + 1;
     }
     boolean isLasting = roundsPressed == ROUNDS_TO_REFUSE && (own.isSlow() || couldShed);
-    return isAlone && (isLasting || hasShedLately()) ? new Verdict(true, 0, 0) : Verdict.CARRY_ON;
+    boolean hasReason = isAlone && (isLasting || hasShedLately());
+    roundsLeftToRefuse = hasReason ? ROUNDS_OF_A_REFUSAL : Math.max(0, roundsLeftToRefuse - 1);
+    return new Verdict(roundsLeftToRefuse > 0, 0, 0);
   }
 
   /** Whether the next round may depend on offers. */
   boolean needsOffers() {
-    return roundsPressed > 0 || hasShedLately();
+    return roundsPressed > 0 || roundsLeftToRefuse > 0 || hasShedLately();
   }
 
   private boolean hasShedLately() {

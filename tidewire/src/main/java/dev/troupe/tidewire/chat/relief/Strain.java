@@ -21,13 +21,17 @@ public record Strain(long backlogMillis, long signInMillis, double deniedShare, 
 
   /** Whether it has more clients than it can serve in time. */
   boolean isBehind() {
-    return backlogMillis
-        >= (deniedShare >= STARVED_FROM ? BEHIND_IF_STARVED_MILLIS : BEHIND_MILLIS);
+    return backlogMillis >= (isStarved() ? BEHIND_IF_STARVED_MILLIS : BEHIND_MILLIS);
+  }
+
+  /** Whether others have much of its cores. */
+  boolean isStarved() {
+    return deniedShare >= STARVED_FROM;
   }
 
   /** Whether others have much of its cores, and hardly any are idle. */
   boolean isSqueezed() {
-    return deniedShare >= STARVED_FROM && idleShare < STARVED_FROM;
+    return isStarved() && idleShare < STARVED_FROM;
   }
 
   /** Whether it has reason to ask how the others fare. */

@@ -18,7 +18,7 @@ class SheddingTest {
 
   @Test
   void aNodeThatStaysBehindRefusesSignInsAndThenShedsWhatItIsGranted() {
-    List<Verdict> verdicts = rounds(3, OVERLOADED, CALM, OVERLOADED);
+    List<Verdict> verdicts = rounds(3, OVERLOADED, CALM);
 
     assertThat(verdicts).map(Verdict::refuses).containsExactly(false, true, true);
     assertThat(verdicts).map(Verdict::most).containsExactly(0, 0, shedding.room(CALM, 0));
@@ -63,10 +63,33 @@ class SheddingTest {
   }
 
   @Test
+  void halfOfItsPeersAreEnoughOnlyForANodeThatIsStarved() {
+    assertThat(rounds(30, OVERLOADED, OVERLOADED, CALM)).containsOnly(Verdict.CARRY_ON);
+    assertThat(rounds(3, STARVED, STARVED, CALM).getLast().most()).isPositive();
+  }
+
+  @Test
+  void oneGoodSecondDoesNotMakeANodeSeemQuick() {
+    rounds(1, OVERLOADED);
+    rounds(1, CALM);
+
+    assertThat(shedding.recentWaitMillis()).isGreaterThan(OVERLOADED.waitMillis() / 2);
+  }
+
+  @Test
   void peersThatAreSilentHaveNoRoom() {
     for (int round = 0; round < 30; round++) {
       assertThat(shedding.onRound(OVERLOADED, List.of(), 4)).isEqualTo(Verdict.CARRY_ON);
     }
+  }
+
+  @Test
+  void aRefusalOutlastsTwoRoundsWithoutOffersButNoMore() {
+    rounds(2, OVERLOADED, CALM, CALM);
+
+    assertThat(IntStream.range(0, 3).mapToObj(_ -> shedding.onRound(OVERLOADED, List.of(), 2)))
+        .map(Verdict::refuses)
+        .containsExactly(true, true, false);
   }
 
   @Test
@@ -88,7 +111,7 @@ class SheddingTest {
   void aNodeThatHasCaughtUpTakesClientsAgainAfterAWhile() {
     rounds(5, STARVED, CALM, CALM);
 
-    assertThat(rounds(6, CALM, CALM, CALM))
+    assertThat(rounds(8, CALM, CALM, CALM))
         .allMatch(it -> it.most() == 0)
         .map(Verdict::refuses)
         .startsWith(true)
