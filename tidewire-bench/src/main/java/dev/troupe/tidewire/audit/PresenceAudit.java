@@ -12,6 +12,10 @@ import dev.troupe.tidewire.workload.Workload;
 record PresenceAudit(
     Workload workload, long skewMicros, boolean isAboveCapacity, Findings findings) {
   private static final double COUNTS_WITHIN = 3;
+
+  /** Shared state can miss its deadline there (O4), but must not put presence off. */
+  private static final double ON_FULL_CORES = 8;
+
   private static final double TO_NOTICE_A_DEATH = 3;
   private static final int COPIES = 3;
 
@@ -24,7 +28,7 @@ record PresenceAudit(
         from = Math.max(from, excusesUntil(event) + skew);
       }
     }
-    if (to - from > COUNTS_WITHIN && !isAboveCapacity) {
+    if (to - from > (isAboveCapacity ? ON_FULL_CORES : COUNTS_WITHIN)) {
       findings.violation("P4: a watcher lacked a new session for over 3 s", session);
     }
   }
