@@ -41,7 +41,7 @@ A move costs the node that is left about 0.5 ms, by the excess of its names' thr
 | A process leaves | In the order of all that it ever handled, 64 at a time | Once it has handled five messages since then, 256 at a time. Quiet ones go at 100 a second |
 | The moves end | 20 s after the symptoms | 4 s after them, and go on if they return |
 | One that cannot finish its work | Is cut off after 30 s | Stays |
-| It hosts again | 20 s after the symptoms | 20 s after its former work would fit again, and doubly so after each relapse |
+| It hosts again | 20 s after the symptoms | 20 s after its former work would fit again and its cores are not full, and doubly so after each relapse |
 | Its share comes back | Never | A minute later |
 
 To keep a process until it has cost as much as a move is the rule for renting skis: at most twice the cost of the best choice, however long the lack lasts. It also keeps work from going in circles, since each further move must be earned again. A majority must be four times quicker, as before. For the early sign it must not be squeezed itself, so nodes that share their cores do not yield. Such early yields leave one place for a node that is far behind.
@@ -85,6 +85,8 @@ So with thefts of 20 s a yield gains nothing, and may cost a little, as a move t
 
 Eleven yields began in that run, on ten nodes, and nine ended. Only one node yielded twice.
 
+One yield ended 20 s into the zone's recovery, on a node that had its cores again and was 300 ms behind without any room. It was given 400, and its share would have followed. Since then a yield also lasts while the node's cores are full, which only a test has shown.
+
 ## What lost
 
 - **[A longer beat while a node lacks cores](../experiments/slow-nodes/longer-beat.patch).** On the node of four cores, with half of them taken, the beat was switched between 1 and 2 ms every few seconds. It used 1.21 cores with either, at a p99 of 54 and 56 ms. In run 18 the network's thread took 0.40 to 0.50 cores on a beat of 10 ms, and as much on one of 5. A node that waits for cores batches its work anyway.
@@ -96,4 +98,5 @@ Eleven yields began in that run, on ten nodes, and nine ended. Only one node yie
 - **A thread that is on a core as that is taken sits the burst out,** and a post passes a dozen such threads. In `four` nothing queued, and yet each second's longest wait was 15 to 18 ms for the holder, the log's thread and a timer. Pauses of the collector took 15 to 33 ms in place of 14 to 18. Only fewer hand-overs between threads would help.
 - **A node's rooms are a fifth of its work.** Without any, node 17 of run 18 used 2.7 cores, against about 3.3. The rest is its clients and its seats.
 - **Moves keep a node late while they last.** They take about 0.3 cores. Node 10's work waited 1 to 3 ms while its yield was held, and 7 to 23 ms while it went on, for over a minute. Its names' thread does most of that, one room at a time.
+- **A node that is far behind moves little.** After the zone, node 16 lost two cores and was paused for a fifth of the time. It moved 60 of its 113,000 rooms a second, and did not recover.
 - **Slow seats now set the sound nodes' p99.** In run 18 three or four machines were late at any time, and so about a third of all commits had such a seat. A sound node's p90 was 77 ms beside a typical 37, and each spent its whole budget of hedges.

@@ -256,11 +256,14 @@ public final class Health implements Protocol<HealthMessage> {
     }
   }
 
-  /** A node that is well only because its work has gone would fall ill as that came back. */
+  /**
+   * A node that is well only because its work has gone would fall ill as that came back. So would
+   * one that has its cores again, and needs them all for other work, as in a recovery.
+   */
   private void lookAtYield(boolean lacksCores, long now) {
     lackedCoresAt = lacksCores ? now : lackedCoresAt;
     rest.setHasRoom(symptoms.ofCores.keepsUp());
-    if (symptoms.ofCores.wouldBeSqueezedBy(useBeforeYielding)
+    if ((symptoms.ofCores.wouldBeSqueezedBy(useBeforeYielding) || symptoms.ofCores.isFull())
         && now - lackedCoresAt < LONGEST_RECOVERY) {
       sickAt = now;
     }

@@ -207,6 +207,23 @@ class HealthTest implements Scenario {
     cluster.runUntil(ofSeconds(30), () -> !squeezed.rests && squeezed.health.ailment() == null);
   }
 
+  /** R2730. */
+  @Test
+  void itTakesNothingBackWhileOtherWorkFillsTheCoresThatHaveReturned() {
+    Patient squeezed = start(1, 5);
+    squeezed.squeeze(ofMillis(20));
+    cluster.runUntil(ofSeconds(6), squeezed.health::isYielding);
+
+    squeezed.stolen = 0.1;
+    squeezed.used = 0.8;
+    cluster.runFor(ofMinutes(2));
+    assertThat(squeezed.health.isYielding()).isTrue();
+
+    squeezed.used = 0.4;
+    squeezed.wait = QUICK;
+    cluster.runUntil(ofSeconds(30), () -> !squeezed.rests);
+  }
+
   @Test
   void thoseThatStillKeepUpLeaveAPlaceForOneThatDoesNot() {
     mostResting = 5;
