@@ -135,6 +135,7 @@ and the code that lost is in [experiments/](../experiments/README.md). [Bugs](bu
 - [Edits, erasure and retention](edits-and-erasure.md): how a change reaches every copy, and how a room is kept from filling the disks.
 - [Revisions go only to the nodes that hold a user](leases-for-holders.md): the cure of the storm of leases, the pace of joins, and what a join still costs.
 - [Presence on a beat, and the rounds of a join](presence-on-a-beat.md): what shared state costs on thirty machines, and why the set-up waited.
+- [What holds a lost zone back](what-holds-a-zone-back.md): the pacing of a crowd, why the collector takes 13%, and what prompt presence costs.
 - [A slow node's work](a-slow-nodes-work.md): where a post's second arises on a machine whose cores are taken, and when a move pays.
 - [A slow node and the joins](a-slow-node-and-the-joins.md): what made the slowest joins, where a change spends its time, and the layout and size of the chat.
 - [A cursor for returning clients](a-cursor-for-returning-clients.md): what a client brings, and how sessions share one copy of the record.
