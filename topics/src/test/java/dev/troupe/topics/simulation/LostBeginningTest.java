@@ -51,7 +51,8 @@ class LostBeginningTest {
   @Test
   void onceLaterMessagesHaveExpiredSoHasTheLoss() {
     loseAllVolumes();
-    nodes.simulation.runFor(AGE);
+    nodes.say("next");
+    nodes.simulation.runFor(AGE.plus(TO_SETTLE.multipliedBy(2)));
     nodes.say("later");
 
     assertThat(lastPage()).matches(it -> !it.lost() && it.expired() && it.messages().size() == 1);

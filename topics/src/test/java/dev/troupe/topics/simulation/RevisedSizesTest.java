@@ -89,7 +89,8 @@ class RevisedSizesTest {
     spam(100);
     nodes.simulation.runFor(TO_SETTLE);
     spam(4);
-    long oldest = oldestInHistory() + 1; // Any commit takes one more beyond the size.
+    keep(400_000); // A block counts only from the next commit on.
+    long oldest = oldestInHistory();
     assertThat(messages()).as("with the hidden ones").hasSizeGreaterThan(100);
 
     Receipt receipt =
