@@ -18,6 +18,8 @@ The empty commit vouches for the block, so the seats file it, and it goes from t
 
 One thing shows. A log's size counts the newest block only once another follows. So a log of large posts keeps what its limit says, and no longer one post more.
 
+And one thing broke. A repair judged a gap's bytes by the head's block, which is now often empty. So too many transfers ran at once on a slow link, and an added node was sent 1.8 times its share (`SlowLinkStoriesTest`). It now takes the mean of the log's records.
+
 ## What each change gained
 
 | Run | Writes of a byte | Carried |

@@ -327,8 +327,10 @@ public final class Blocks {
 
   /** Judged by the records below the block that ends the gap, or by its own if they are larger. */
   private static long expectedBytes(Fetch gap, Block above) {
+    // Too high after an earlier epoch, whose bytes count and whose records do not.
+    long mean = above.bytesBefore() / Math.max(1, above.after() - gap.epoch().began());
     long ofRecord =
-        Math.max(above.bytesBefore() / above.after(), above.weight() / Math.max(1, above.count()));
+        Math.max(Math.min(mean, REPAIR_BYTES), above.weight() / Math.max(1, above.count()));
     long records = Math.min(gap.through() - gap.after(), REPAIR_BYTES);
     long ofAnswer = REPAIR_BYTES + Math.max(ofRecord, above.weight());
     // A gap from offset 0 on has no more than the log ever had, however high its first offset is.
