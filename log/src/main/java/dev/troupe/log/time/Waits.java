@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a merge or a repair of one shard has waited for, so that the log can say why it was slow.
@@ -48,7 +49,18 @@ public final class Waits {
     };
   }
 
-  public boolean isSlow() {
+  /** Picks those that are worth a line: slow ones, and one in as long, since hundreds may end. */
+  public static final class Picker {
+    private @Nullable Waits sinceTheLast;
+
+    public boolean picks(Waits ended) {
+      boolean picks = ended.isSlow() && (sinceTheLast == null || sinceTheLast.isSlow());
+      sinceTheLast = picks ? new Waits(ended.nanoTime) : sinceTheLast;
+      return picks;
+    }
+  }
+
+  private boolean isSlow() {
     return elapsed().compareTo(SLOW) > 0;
   }
 
