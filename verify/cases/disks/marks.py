@@ -62,7 +62,7 @@ def power_cut_with_marks(r, control):
         node.p.send_signal(signal.SIGSTOP)
     going.clear()
     each(Disked.cut, nodes), each(Server.kill, nodes), each(Disked.remount, nodes)
-    for mark in glob.glob("/dev/shm/troupe-mark-*"):
+    for mark in glob.glob("/dev/shm/troupe-mark*"):
         os.remove(mark)
     log("the power was cut after", len(accepted), "posts;", {node.name: list(marks_of(node).values()) for node in nodes})
     r.start(nodes, secs=30)

@@ -22,7 +22,7 @@ final class Ballast {
 
   private Ballast() {}
 
-  /** Before anything else is written. A failure costs only the room. */
+  /** Before the stores are opened. A failure costs only the room. */
   static void adjust(Path folder, long freeBytes) {
     Path file = folder.resolve(FILE);
     long kept = file.toFile().length();

@@ -73,9 +73,6 @@ final class DataFolder implements AutoCloseable {
       HELD_HERE.remove(path);
       throw failure;
     }
-    if (!temporary) {
-      Ballast.adjust(path, path.toFile().getUsableSpace());
-    }
   }
 
   static DataFolder open(Path folder) throws IOException {
@@ -109,6 +106,9 @@ final class DataFolder implements AutoCloseable {
               .formatted(path, earlier.get(), owner));
     }
     upgrade.prepare(codec, writtenBy);
+    if (!temporary) {
+      Ballast.adjust(path, path.toFile().getUsableSpace());
+    }
     identity = readIdentity();
     if (isRestored()
         && (StateService.progressOf(store()) == 0 || StateService.wasRolledBack(store()))) {

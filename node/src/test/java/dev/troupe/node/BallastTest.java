@@ -2,7 +2,6 @@ package dev.troupe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -10,10 +9,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** D1081. */
 class BallastTest {
   @Test
-  void eachStartOnAFullDiskFreesHalfAndOneWithRoomPutsAllBack(@TempDir Path folder)
-      throws IOException {
+  void eachStartOnAFullDiskFreesHalfAndOneWithRoomPutsAllBack(@TempDir Path folder) {
     Path file = folder.resolve(Ballast.FILE);
-    DataFolder.open(folder).close();
+    Node.builder().dataFolder(folder).start().close();
     assertThat(file).hasSize(Ballast.BYTES);
 
     Ballast.adjust(folder, 0);
@@ -23,7 +21,7 @@ class BallastTest {
     Ballast.adjust(folder, Ballast.BYTES);
     assertThat(file).as("on a disk that is nearly full").hasSize(Ballast.BYTES / 4);
 
-    DataFolder.open(folder).close();
+    Node.builder().dataFolder(folder).start().close();
     assertThat(file).hasSize(Ballast.BYTES);
   }
 }

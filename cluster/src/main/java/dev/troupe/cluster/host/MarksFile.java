@@ -35,8 +35,13 @@ public record MarksFile(String kind, int count, String key, Path folder) {
 
   /** Those of that name which the last start on a data folder has left, to go on with. */
   public static Marks keptFor(Path folder, String name) {
-    var file = new MarksFile("troupe-marks-", Marks.COUNT, name + " " + folder, folder);
+    MarksFile file = of(folder, name);
     return file.create(file.read());
+  }
+
+  /** The file that has those. */
+  public static MarksFile of(Path folder, String name) {
+    return new MarksFile("troupe-marks-", Marks.COUNT, name + " " + folder, folder);
   }
 
   public Path path() {

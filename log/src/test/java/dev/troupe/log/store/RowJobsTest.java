@@ -275,7 +275,7 @@ class RowJobsTest {
 
     @Override
     public Member self() {
-      throw new UnsupportedOperationException();
+      return new Member(new NodeId("n0", 1), new Address("n0", 7400), "zone");
     }
 
     @Override

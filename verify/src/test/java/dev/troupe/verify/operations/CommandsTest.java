@@ -3,6 +3,7 @@ package dev.troupe.verify.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.cluster.host.MarksFile;
 import dev.troupe.suite.Cores;
 import dev.troupe.testkit.cluster.Damage;
 import dev.troupe.testkit.cluster.LocalNode.Disk;
@@ -211,7 +212,11 @@ class CommandsTest {
     List<RealNode> all = cluster.living();
     List<RealNode> voters = all.stream().filter(node -> !node.name().equals(absent)).toList();
 
-    all.forEach(node -> node.machine().kill());
+    for (RealNode node : all) {
+      node.machine().kill();
+      // As after a power cut, no machine vouches for its store.
+      MarksFile.of(node.machine().dataFolder().toRealPath(), "state").delete();
+    }
     voters.forEach(node -> node.restart(Disk.KEPT));
     voters.forEach(RealNode::awaitReady);
 
