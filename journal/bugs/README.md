@@ -877,3 +877,4 @@ Those marked *open* are not, or not wholly, fixed.
 - [W2731](W2731-a-busy-clerk-stays-on-a-slow-node.md). A busy clerk stays on a slow node
 - [D2790](D2790-large-posts-are-written-ten-times.md). Large posts are written ten times
 - [D2791](D2791-a-flood-writes-its-journal-twice.md). A flood writes its journal twice
+- [R2732](R2732-a-pause-after-the-end-makes-a-signal-late.md). A short pause just after a process's end makes its signals late

@@ -218,7 +218,8 @@ public final class SenderOutbox implements Attachment {
           }
           whenEmpty = then;
           due.addAll(lanes.values());
-          after(ProcessTiming.BEFORE_THE_WARNING, this::warnOfTheEnd);
+          long endedAt = engine.nanoTime();
+          after(ProcessTiming.BEFORE_THE_WARNING, () -> warnOfTheEnd(endedAt));
         });
   }
 
@@ -353,14 +354,17 @@ public final class SenderOutbox implements Attachment {
     deadline = engine.clock().after(delay.toNanos(), () -> engine.execute(step));
   }
 
-  /** A fault that began from now on could be noticed too late for this process's signals. */
-  private void warnOfTheEnd() {
+  /**
+   * A fault that began from now on could be noticed too late for this process's signals. The rest
+   * of the wait counts from the end, since a pause may have put this step off.
+   */
+  private void warnOfTheEnd(long endedAt) {
     update(
         () -> {
           if (whenEmpty != null) {
             owner.warnOfTheEnd();
-            after(
-                ProcessTiming.AFTER_THE_END.minus(ProcessTiming.BEFORE_THE_WARNING), this::giveUp);
+            long left = endedAt + ProcessTiming.AFTER_THE_END.toNanos() - engine.nanoTime();
+            after(Duration.ofNanos(Math.max(0, left)), this::giveUp);
           }
         });
   }

@@ -307,6 +307,17 @@ class OrderStoriesTest {
     assertEndIsToldInTime(ofSeconds(-1), ofSeconds(2), Reason.NO_CONNECTION);
   }
 
+  /** R2732. The pause begins before the warning is due, and ends no stream. */
+  @Test
+  void soItIsThoughItsNodeIsPausedJustAfterTheEnd() {
+    var _ = endWithALookUpOpen(ofSeconds(-1));
+    cluster.simulation().runFor(ofMillis(100));
+    cluster.node(0).simulated().pause(ofMillis(2_200));
+    cluster.simulation().runFor(ofMillis(4_900));
+
+    assertThat(heard).containsExactly(Reason.SENDS_DROPPED, Reason.SENDS_DROPPED);
+  }
+
   @Test
   void control_itIsIfThatCutIsShort() {
     assertEndIsToldInTime(ofSeconds(-1), ofMillis(500), Reason.SENDS_DROPPED);
