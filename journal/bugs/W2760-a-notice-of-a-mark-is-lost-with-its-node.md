@@ -6,7 +6,7 @@
 
 **Cause.** The node that wrote a mark told it once. The notice was gone if that node ended or lost a stream, could not read who is present, asked a home that lacked the newest entry, or had its signal refused. The session also dropped one while it was interrupted or lacked the room, and never noticed a hole in a room's signals.
 
-**Fix.** The writer tries again whatever it sees fail. For the rest, a session that may have lost a notice reads its marks again, and those of the rooms to which it listens, and tells them all. Every session that watches does so after a node has come or gone. `MarkReviews` lets 200 a second begin for each core, as recovery, and none while the node sheds load.
+**Fix.** The writer tries again whatever it sees fail, unless the user has been erased since. For the rest, a session that may have lost a notice reads its marks again, and those of the rooms to which it listens, and tells them all. Every session that watches does so after a node has come or gone. `MarkReviews` lets 200 a second begin for each core, as recovery, and none while the node sheds load.
 
 **Test.** `LostNoticeOfAMarkTest`.
 

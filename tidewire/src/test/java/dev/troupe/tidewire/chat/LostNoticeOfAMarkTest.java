@@ -17,7 +17,9 @@ import dev.troupe.topics.Position;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,28 @@ class LostNoticeOfAMarkTest {
       chat.parts().readMarks().mark("ada", "hall", post, null).join();
 
       assertThat(laptop.next(Notice.Read.class)).isEqualTo(new Notice.Read("hall", "ada", post));
+    }
+  }
+
+  /** The second mark is the nearer one, so it is told only if the first has been dropped. */
+  @Test
+  void butNotOnceTheUserHasBeenClosedForItsErasure() {
+    var fails = new AtomicBoolean(true);
+    Class<?>[] messages = Chat.MESSAGES.toArray(Class<?>[]::new);
+    try (Node node = Node.builder().unsafeSingleCopy().messages(messages).start()) {
+      Detour.Change read =
+          real ->
+              fails.get() ? failedFuture(new StateUnavailableException("No home")) : real.call();
+      var chat = new Chat(readingPresenceBy(read, node.awaitReady(PATIENCE)), RestartLimit.DEFAULT);
+      Person laptop = watching(chat);
+      Position near = postBy(laptop);
+      chat.parts().receipts().onMarked("ada", Map.of("hall", postBy(laptop)), null);
+
+      chat.parts().closures().close("ada").join();
+      chat.parts().receipts().onMarked("ada", Map.of("hall", near), null);
+      fails.set(false);
+
+      assertThat(laptop.next(Notice.Read.class).position()).isEqualTo(near);
     }
   }
 

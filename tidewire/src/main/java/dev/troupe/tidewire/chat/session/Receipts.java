@@ -45,6 +45,9 @@ public final class Receipts implements ReadMarks.Listener {
   @TypeName("dev.troupe.tidewire.chat.Receipts$Told")
   public record Told(Map<String, Position> marks) implements SessionMessage.Internal {}
 
+  /** {@code since} is when the first of them was written. */
+  private record Untold(Map<String, Position> marks, long since) {}
+
   private record Sizes(long readFrom, Map<String, CompletableFuture<Boolean>> isSmall) {}
 
   private final Supplier<ChatParts> parts;
@@ -52,7 +55,7 @@ public final class Receipts implements ReadMarks.Listener {
   private volatile @Nullable Sizes sizes;
 
   /** The marks that must be told again, by user. Each is in its user's record. */
-  private final Map<String, Map<String, Position>> untold = new ConcurrentHashMap<>();
+  private final Map<String, Untold> untold = new ConcurrentHashMap<>();
 
   /** The parts are needed only once they have all been made. */
   public Receipts(Node node, Supplier<ChatParts> parts) {
@@ -67,9 +70,15 @@ public final class Receipts implements ReadMarks.Listener {
 
   @Override
   public void onMarked(String user, Map<String, Position> marks, @Nullable Pid<?> origin) {
-    tryAgainUnless(tellSessions(user, marks, origin), user, marks);
+    tell(user, marks, origin, parts.get().nanoTime());
+  }
+
+  private void tell(String user, Map<String, Position> marks, @Nullable Pid<?> origin, long since) {
+    tryAgainUnless(tellSessions(user, marks, origin), user, new Untold(marks, since));
     marks.forEach(
-        (room, mark) -> tryAgainUnless(tellRoom(user, room, mark), user, Map.of(room, mark)));
+        (room, mark) ->
+            tryAgainUnless(
+                tellRoom(user, room, mark), user, new Untold(Map.of(room, mark), since)));
   }
 
   private CompletableFuture<Boolean> tellSessions(
@@ -102,21 +111,33 @@ public final class Receipts implements ReadMarks.Listener {
                     : completedFuture(true));
   }
 
-  private void tryAgainUnless(
-      CompletableFuture<Boolean> isTold, String user, Map<String, Position> marks) {
+  private void tryAgainUnless(CompletableFuture<Boolean> isTold, String user, Untold marks) {
     var _ =
         isTold.whenComplete(
             (isSo, failure) -> {
               if (failure != null || !isSo) {
-                untold.merge(user, marks, ReadMarks::furthest);
+                untold.merge(user, marks, (some, others) -> together(user, some, others));
               }
             });
   }
 
+  private Untold together(String user, Untold some, Untold others) {
+    if (isVoid(user, some) || isVoid(user, others)) {
+      return isVoid(user, some) ? others : some;
+    }
+    long since = some.since() - others.since() < 0 ? some.since() : others.since();
+    return new Untold(ReadMarks.furthest(some.marks(), others.marks()), since);
+  }
+
+  /** Nothing of a user may appear after its erasure. */
+  private boolean isVoid(String user, Untold marks) {
+    return parts.get().closures().isClosedSince(user, marks.since());
+  }
+
   private void tellAgain() {
     for (String user : untold.keySet().stream().limit(USERS_A_TRY).toList()) {
-      if (untold.remove(user) instanceof Map<String, Position> marks) {
-        onMarked(user, marks, null);
+      if (untold.remove(user) instanceof Untold it && !isVoid(user, it)) {
+        tell(user, it.marks(), null, it.since());
       }
     }
   }
