@@ -67,7 +67,7 @@ The survivors of run 18 had four sets of options. The figures are means, of host
 
 Without refinement a card is scanned once, however often it is written, so the collector takes a third to a half. **But every marking cycle then ends in half a minute of long pauses,** since the cards for the old regions' remembered sets wait for a pause too. A calm node has such a cycle every few minutes. On `five` it also gained nothing: back after 7.6 s against 6.8, with a calm p99 of 24.6 ms against 21.5, in one pair. So refinement stays.
 
-Rarer pauses spare a third, and put the marking off until the crowd has passed. They double a pause, and the gain in time is within the spread of the hosts. They are not taken.
+Rarer pauses spare a third, and put the marking off until the crowd has passed. They double a pause, and the gain in time is within the spread of the hosts. On `five`, with pauses 2 s apart, the collector took 0.41 cores against 0.56, the longest pause was 162 ms against 78, and all were back after 10.0 s against 9.3. That host was very busy, and the run with rarer pauses failed its audit on names that were lost before its warm-up, which is not traced. They are not taken.
 
 `GCPauseIntervalMillis` gives pauses at about half of its value, but at all of it without refinement. We take it that the refining thread sizes the young generation anew by the time that is left.
 
