@@ -31,12 +31,20 @@ final class ShowStatus extends AdminCommand {
   @Override
   public Integer call() {
     long began = System.nanoTime();
-    while (millisSince(began) < TimeUnit.SECONDS.toMillis(seconds) && !isWell(millisSince(began))) {
-      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
-    }
-    long waited = millisSince(began);
+    // What has settled stays so. A last question that is slower on its way must not undo that.
+    long waited = awaitWell(began) ? Long.MAX_VALUE : millisSince(began);
     Status status = show("status", Map.of(), Status.class, it -> print(it, waited));
     return status.problems().isEmpty() ? 0 : HAS_PROBLEMS;
+  }
+
+  private boolean awaitWell(long began) {
+    while (millisSince(began) < TimeUnit.SECONDS.toMillis(seconds)) {
+      if (isWell(millisSince(began))) {
+        return true;
+      }
+      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+    }
+    return false;
   }
 
   private static long millisSince(long nanos) {
