@@ -216,7 +216,8 @@ and the code that lost is in [experiments/](../experiments/README.md). [Bugs](bu
 - [The gate with durable posts](the-gate-with-durable-posts.md): every run on the way out of the collapses.
 - [The gate with the new store](the-gate-with-the-new-store.md): every run since, and where a recovery's time goes.
 - [The gate with a death as a move](the-gate-with-a-death-as-a-move.md): the next runs, with the peers and the shapes.
-- [The gate at the release](the-gate-at-the-release.md): the newest runs, and what stands in the way.
+- [The gate at the release](the-gate-at-the-release.md): the runs of 0.1.0.
+- [The gate beside a neighbour](the-gate-beside-a-neighbour.md): the newest runs, and what stands in the way.
 - Past runs of [the benchmark](past-benchmark-runs.md), of [the fault checks](past-fault-runs.md), and [on many machines](runs-on-many-machines.md).
 - [Thirty machines for the release](thirty-machines-for-the-release.md): six runs of 0.1.0, and two power cuts.
 - [Slow machines among thirty](slow-machines-among-thirty.md): the newest runs on separate machines, and what stands in the way.

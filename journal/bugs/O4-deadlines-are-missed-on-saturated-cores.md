@@ -35,3 +35,5 @@ Its network's loop now [goes ahead of its other work](O2093-a-starved-network-lo
 **Cost.** One more look-up for each process of a share, and up to twice the reads of a slow ledger. If a few replicas wrongly remember a process and others have just gone silent, its start can wait 2.5 s.
 
 `LateRepairTest#soHasOneWhoseThreadGetsACoreOnlyTwiceASecond` is marked. It shows only the late convergence: a home whose thread is held up has 16,384 of 40,000 rows after 3 s.
+
+**A survivor's lapse,** [traced beside a neighbour](../the-gate-beside-a-neighbour.md#why-a-survivor-lapses) and not mended. In `dense-death` with a tenth of the cores taken, a node has 1.25 s for about 190,000 signals. It tells them in one. But a process that already stands among the scheduler's arrivals when its signal comes stays there, and that queue is then 0.3 s long. Two such tasks lapsed a node, which interrupted all of its clients.
