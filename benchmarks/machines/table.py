@@ -15,7 +15,7 @@ from series import short, typical_and_slowest
 
 # The limit: what a bare model of the work needs. journal/where-the-time-goes.md has the count.
 DURABLE_WRITE_S, PROCESS_S, SYNC_S, COPIED_BYTES_PER_S = 17e-6, 3e-6, 0.001, 100e6
-CLIENTS_WAIT_S, REPAIR_WAITS_S = 3, 60
+CLIENTS_WAIT_S, REPAIR_WAITS_S = 3, 45
 
 SET_UP = {"memberships": "memberships are saved", "rooms": "Rooms are running", "sessions": "live and present"}
 REPAIRING = "m.saved.shards.merging", "m.shards.catching.up"
@@ -75,7 +75,7 @@ def kill_steps(run, kill, end, survivors):
     each = len(dead) / len(survivors) / workload["cores_per_node"]
     rooms_s = 2 * workload["rooms_per_node"] * DURABLE_WRITE_S * each
     clients_s = (workload["users_per_node"] * DURABLE_WRITE_S + processes(run.machines[0]) * PROCESS_S) * each
-    lost_bytes = sum(run.machines[node].mean("data.used_bytes", at - 5, at) or 0 for node in dead)
+    lost_bytes = sum(stored_bytes(run.machines[node], at) for node in dead)
 
     def noticed(machine):
         """A node that it had lost already counts as noticed."""
@@ -107,6 +107,12 @@ def kill_steps(run, kill, end, survivors):
                               ("clients live", clients_live, CLIENTS_WAIT_S + rooms_s + clients_s),
                               ("repair", repaired, REPAIR_WAITS_S + lost_bytes / len(survivors) / COPIED_BYTES_PER_S)):
         yield Step(f"{name}: {step}", at, end, {it: find(it) for it in survivors}, limit)
+
+
+def stored_bytes(machine, at):
+    """Its disk may hold other files too."""
+    before = min(machine.series["data.used_bytes"].values(), default=0)
+    return (machine.mean("data.used_bytes", at - 5, at) or before) - before
 
 
 def median(values):
