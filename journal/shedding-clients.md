@@ -34,8 +34,9 @@ Each is one run on eight cores of a busy machine. Its calm load took 1.7 of the 
 | A cheap replay, and shedding | 45 |
 | And a probe that is held for the backlog | 43 |
 | Held for 4 s | 46 |
+| Pages that their sessions write, and lasting refusals | 40 |
 
-The case looks every 5 s and gives up after 45, so these passed with nothing to spare. Its script took a whole core to read the replay, and the other nodes had little room. **Holding the probe showed no gain here:** the lapse comes 4 s into the surge, and the rooms refused only a third of the posts in its last 5 s. All three runs had [W2701](bugs/W2701-gathered-frames-wait-for-a-late-loop.md).
+The case looks every 5 s and gives up after 45, so the first three passed with nothing to spare. Its script took a whole core to read the replay, and the other nodes had little room. **Holding the probe showed no gain here:** the lapse comes 4 s into the surge, and the rooms refused only a third of the posts in its last 5 s. Those three had [W2701](bugs/W2701-gathered-frames-wait-for-a-late-loop.md).
 
 In `three-starved` all 2,500 clients were live within a second of its end, twice. 403 and 222 had moved, and none more than twice.
 

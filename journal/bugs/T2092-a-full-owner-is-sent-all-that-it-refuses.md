@@ -17,3 +17,5 @@
 | A window of 0.3 s | 4,347 to 6,120 | 377 to 1,384 | 1.2 to 1.6 |
 
 `SlowStoreTest` allows the slowest 1.5 s. Its own seed meets that, and the three others would not.
+
+**It failed once more,** by 1%, after changes that only shifted the simulation's times. Four seeds gave 591 to 2,051 refusals at the owners on three builds. A node stopped counting as full when it had been spared so well that it refused nothing for a second, and was then sent everything. Now it stays full for as long as it answers while requests are kept from it. Six seeds give 0 to 81 refusals, and 4,191 to 4,741 accepted against 4,317 to 4,654 before. A gateway's credit grows by a tenth with each round trip, so an owner that has recovered may be spared a little longer. No flood on real nodes has been run with that.

@@ -8,6 +8,6 @@
 
 **Fix.** A session writes a page itself as it ends. Once a round has come 250 ms late, no outbox gathers for as long.
 
-**Test.** `LateLoopTest`. The case now also fails on a late client.
+**Test.** `LateLoopTest`. The case now also fails on a late client. Its one run since had none, and no ping took a second.
 
 **Cost.** Beside a late loop, a post and its receipt take two writes.

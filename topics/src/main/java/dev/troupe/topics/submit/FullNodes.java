@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * tenth more. So the node refuses about one request for ten that it takes, however many are made.
  */
 final class FullNodes {
-  /** A node is full until it has not said so for this long. A slow store answers in batches. */
+  /**
+   * A node is full until, for this long, it has not said so, nor answered while it was spared
+   * requests. A slow store answers in batches.
+   */
   private static final long FULL_FOR = RetryAfter.QUIET;
 
   private static final int A_REQUEST = 10;
@@ -34,6 +37,7 @@ final class FullNodes {
   private static final class Full {
     long saidAt;
     int credit;
+    boolean hasRunOutOfCredit;
     Receipt.Overloaded refusal = new Receipt.Overloaded();
   }
 
@@ -64,6 +68,7 @@ final class FullNodes {
         full.credit -= A_REQUEST;
         return null;
       }
+      full.hasRunOutOfCredit = true;
       weigh(-ANSWERS_FOR_A_REFUSAL);
       return full.refusal;
     } finally {
@@ -96,6 +101,10 @@ final class FullNodes {
         if (find(node, now) instanceof Full full) {
           full.credit = Math.min(MOST_CREDIT, full.credit + AN_ANSWER);
           weigh(1);
+          if (full.hasRunOutOfCredit) { // It may only be silent because it is spared the rest.
+            full.hasRunOutOfCredit = false;
+            full.saidAt = lastSaidAt = now;
+          }
         }
       } finally {
         lock.unlock();
