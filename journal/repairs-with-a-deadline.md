@@ -22,6 +22,8 @@ A slow merge or fetch now logs what it has waited for (`Waits`). In [`dense-heir
 
 Together, on eight quiet cores with twelve shards, all was done 7 s after the heirs were chosen, where it had taken 11. That was one run of each. **The cost** was a p99 of 45 ms for 38 in the median second of the repair, and of 299 ms for 103 in the worst.
 
+**On thirty machines** (run 18, at `697b0408`) eight heirs had all their blocks 56 to 70 s after the death. In run 17 they had taken from 66 s to over 90. A shard's 4,000 logs took 5 to 12 s. The ninth node of that zone took no seat at first, and was given five from second 74 on, which took it beyond 90. The hosts and other code differed too.
+
 **Why the last step needs no merge.** A seat that has merged since the vacancy began has all earlier commits, and no later one has counted the leaver. A node that has skipped a view merges all the same. The model's cases end with that step, so they do not check what follows it.
 
 | Option that lost | Why |

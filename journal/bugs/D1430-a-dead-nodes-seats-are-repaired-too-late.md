@@ -27,6 +27,6 @@ Since then [one seat compares with all and the others with it](../merging-once.m
 
 In run 17 the heirs' own queues held their names, on a quarter or a sixteenth of a stripe. So after one or two deaths, [merges and repairs now hurry](../repairs-with-a-deadline.md), and do less.
 
-**Why it is open.** No run on thirty machines has had all seats replaced in time. An heir that is slow without saying so keeps its place.
+**Why it is open.** In run 18 all heirs were done within 70 s, but that is one run. An heir that is slow without saying so keeps its place.
 
 **Test.** `HeirStoriesTest`, `PassedOverStoriesTest`, `SteadyStoriesTest` and `ReplicaPlacementTest` have the rules. `HeirStoriesTest#soItIsByNodesThatAreFarSlowerWithoutSayingSo` is marked.
