@@ -17,3 +17,5 @@
 **Second fix.** A data folder has a file `ballast` of 8 MiB. A start on a full disk frees half of it, and a start with room puts it back. On a disk that is into its reserve, RocksDB opens without flushing its write-ahead log, so the room that it needs does not grow with that. All four starts of `disks/full-start` now become ready. A large store was not tried.
 
 **Its test.** `BallastTest`. `FullDiskStoriesTest` has a node with no ballast left, which is ready only once there is room, and needs no restart.
+
+**What is left.** A disk that was full before the upgrade has no ballast, and each start on a disk that stays full halves it. Such a node is ready only once there is room. No test of the suite starts a node on a full disk: only `disks/full-start` does.

@@ -64,7 +64,7 @@ const FAULTS = {
   async starved(zone, other, ms) { await Promise.all([starve(zone[0], ms), starve(other, ms)]); await kill([zone[0]]); await up([zone[0]]); },
   async restart(zone, other) { // One node dies again while the seats compare.
     await kill(all);
-    if (random() < 0.5) bash("rm -f /dev/shm/troupe-mark-*");
+    if (random() < 0.5) bash("rm -f /dev/shm/troupe-mark*");
     all.forEach(i => start(i)); await Promise.any(all.map(ready)); await sleep(random() * 2000);
     await kill([other]); await sleep(random() * 4000); start(other); await Promise.all(all.map(ready));
   },
