@@ -8,7 +8,7 @@
 
 **Fix.** `ClerkMoves` compares its node with others while promises are slow, and moves the clerks away. The least window of `JoinLine` grows with the cluster, since a node has so many fewer clerks.
 
-**What is left.** A move ends only when the clerk has finished its work while its mail is held back for a second. So it helps on a slow node, and [not on one that is starved](../a-slow-node-and-the-joins.md).
+**What is left.** A move ends only when the clerk has finished its work while its mail is held back for a second. So it helped on a slow node, and [not on one that was starved](../a-slow-node-and-the-joins.md), until [W2731](W2731-a-busy-clerk-stays-on-a-slow-node.md).
 
 **Test.** `ClerkMovesTest`, and `ClerkTest#aSlowNodeOfALargeClusterTakesItsOrdinaryFlowOfJoins`. Both failed before.
 
