@@ -9,6 +9,8 @@ import struct
 import zlib
 from pathlib import Path
 
+DEFAULTS = {"users_per_node": 66_667, "rooms_per_node": 16_667}  # As in workloads/README.md.
+
 
 def lines(file):
     """Without the last, if a kill has cut it short."""
@@ -117,7 +119,7 @@ class Run:
     def __init__(self, folder, wanted=""):
         folder = Path(folder)
         self.machines = [Machine(folder, index, wanted) for index in sorted(int(file.stem[len("machine"):]) for file in folder.glob("machine*.log"))]
-        self.workload = json.loads(self.machines[0].results[0]["workload"]) if self.machines[0].results else {}
+        self.workload = DEFAULTS | (json.loads(self.machines[0].results[0]["workload"]) if self.machines[0].results else {})
         began = min(machine.log[0][0] for machine in self.machines)
         ready = [result for machine in self.machines for result in machine.lines_of("Ready")]
         origin = unix_time(ready[0]["start"]) + self.workload.get("warmup_s", 15) if ready else began

@@ -52,7 +52,7 @@ def settled(values, start, end, is_done):
 
 
 def set_up_steps(run):
-    first, cores = run.machines[0], run.workload["cores_per_node"]
+    first, cores = run.machines[0], cores_of(run)
     memberships = next((int(match[1]) for _, text in first.log if (match := re.search(r"(\d+) memberships are", text))), 0)
     work = [2 * memberships * DURABLE_WRITE_S, run.workload["rooms_per_node"] * DURABLE_WRITE_S, processes(first) * PROCESS_S]
     start = max(it.logged("members") or run.began for it in run.machines)
@@ -72,7 +72,7 @@ def processes(machine):
 def kill_steps(run, kill, end, survivors):
     at, dead, workload = kill["at_s"], kill["nodes"], run.workload
     name = "One death" if len(dead) == 1 else f"{len(dead)} deaths"
-    each = len(dead) / len(survivors) / workload["cores_per_node"]
+    each = len(dead) / len(survivors) / cores_of(run)
     rooms_s = 2 * workload["rooms_per_node"] * DURABLE_WRITE_S * each
     clients_s = (workload["users_per_node"] * DURABLE_WRITE_S + processes(run.machines[0]) * PROCESS_S) * each
     lost_bytes = sum(stored_bytes(run.machines[node], at) for node in dead)
@@ -107,6 +107,12 @@ def kill_steps(run, kill, end, survivors):
                               ("clients live", clients_live, CLIENTS_WAIT_S + rooms_s + clients_s),
                               ("repair", repaired, REPAIR_WAITS_S + lost_bytes / len(survivors) / COPIED_BYTES_PER_S)):
         yield Step(f"{name}: {step}", at, end, {it: find(it) for it in survivors}, limit)
+
+
+def cores_of(run):
+    """A workload that names none gives each node its whole machine."""
+    machine = run.machines[0]
+    return run.workload.get("cores_per_node") or round(sum(machine.mean(it, 0, 10) for it in list(machine.series) if it.startswith("cpu.")))
 
 
 def stored_bytes(machine, at):
