@@ -38,7 +38,7 @@ Each is one run on eight cores of a busy machine. Its calm load took 1.7 of the 
 
 The case looks every 5 s and gives up after 45, so the first three passed with nothing to spare. Its script took a whole core to read the replay, and the other nodes had little room. **Holding the probe showed no gain here:** the lapse comes 4 s into the surge, and the rooms refused only a third of the posts in its last 5 s. Those three had [W2701](bugs/W2701-gathered-frames-wait-for-a-late-loop.md).
 
-In `three-starved` all 2,500 clients were live within a second of its end, twice. 403 and 222 had moved, and none more than twice.
+In `three-starved` all 2,500 clients were live within a second of its end, in each of three runs on successive builds. 403, 222 and 181 had moved, of which 27, 6 and none moved twice.
 
 On thirty machines, run 18 had the first version and other changes. Its calm p99 was 241 ms against 696, and the zone took 45 s against 62. Six nodes shed 4,000 to 66,000 clients each. It still had 21,458 sign-ins of over 5 s, 78% of them on one node.
 
@@ -54,7 +54,7 @@ The changes were not timed one by one. In a replay the node delivered 125,000 to
 
 ## The benchmark's clients
 
-They live in their node's JVM, and used to wait for that node. A real socket to another node would have left the client's work on the starved one. So the client itself moves, through a log like those of a kill, and its first node goes on drawing its posts. With every reconnect made into a move, a run of five nodes with two kills and one of four separate machines lost and repeated nothing.
+They live in their node's JVM, and used to wait for that node. A real socket to another node would have left the client's work on the starved one. So the client itself moves, through a log like those of a kill, and its first node goes on drawing its posts. With every reconnect made into a move, a run of five nodes with two kills and one of four separate machines lost and repeated nothing. Those made-up moves failed their audits, as they must. The first, on full cores, also counted 21 late signals. They were not followed up, but the second showed the audit taking a move for the late signal of a death, which is mended. In run 18, 4,616 deliveries went unaudited. By reading, refused clients had left a doomed node before it had saved them, which they now do first.
 
 ## One measure
 
