@@ -878,4 +878,5 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2790](D2790-large-posts-are-written-ten-times.md). Large posts are written ten times
 - [D2791](D2791-a-flood-writes-its-journal-twice.md). A flood writes its journal twice
 - [R2732](R2732-a-pause-after-the-end-makes-a-signal-late.md). A short pause just after a process's end makes its signals late
+- [R2941](R2941-a-yield-outlasts-its-cause.md). A yield lasts for minutes on busy cores, and `status` is not well meanwhile
 - [D2851](D2851-status-takes-back-that-writes-have-settled.md). `status --wait` ends its wait, and then says that no backup may begin
