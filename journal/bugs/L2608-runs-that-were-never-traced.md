@@ -16,7 +16,7 @@
 | Half of the agreed reads failed beside one failing disk and one dead node. `status` was well while two wiped disks were not handed over. `remindEvery` may fire twice | [Passes](../passes-after-3cbd999b.md) |
 | A read of shared state got no answer from one home after an upgrade | [The journal's files](../the-journals-own-files.md) |
 | The simulator's seeds `membership` 63000291, `logs` 4102394 and 4101680, and `records` 569303195622 failed | [The last check](../the-last-check.md) |
-| At `887cc58b`, the library's checker with seed 482113 had six writes of shared state refused or unknown, two of them just after a cold start. Other checks shared the disk. The same seed then passed | |
+| At `887cc58b`, the library's checker with seed 482113 had six writes of shared state refused or unknown, two of them just after a cold start. Other checks shared the disk. The same seed then passed. On `3d128684`, beside a build, it had one such write and a late link | |
 | The chat's checker had a count of connections that was over 3 s late, and a rest after flapping links (730519); sign-ins of 11 s beside a fault (611842); and four rules broken (618344) | |
 | `partition` takes 10 s from the heal, and took 5. `five` once lost 1.9 million names before its warm-up, on a very busy host | [The gate](../the-gate-beside-a-neighbour.md) |
 
