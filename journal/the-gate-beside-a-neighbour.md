@@ -17,9 +17,23 @@ The machine is a virtual EPYC of 32 cores, and a fresh one for each *group* of r
 
 It differs from a host in two ways. The kernel sees it, and can wake a thread elsewhere. And the nodes share one disk, whose interrupts all go to core 31: while the neighbour is on node 3, the disk is 77% busy for everybody instead of 60%.
 
+## The last runs
+
+Each is a whole row of `bin/gate --fresh`, on a quiet host. A *tenth* run has `--tenth --unprivileged`.
+
+| Group | Commit | Row | Seed | Wait, s | Figures | Audit |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7 | `99be7049` | `four`, as the next one's control | 1248039 | 9, with the next | p99 18.0 ms | Passes |
+| 7 | `99be7049` | `four-beside-half` | 1248039 | | p99 49.9 ms, **2.8 times** that (target 2) | **Fails:** one `TIMEOUT`, 1.2 s into the warm-up |
+| 7 | `99be7049` | `death` | 5355677 | 0 | Back in 4.6 s (4.5). Worst second 141 ms | Passes |
+| 7 | `99be7049` | `partition` | 9201283 | 2 | All live **9.8 s** after the heal (5) | Passes |
+| 8 | `58e20d0f` | `dense-death`, tenth | 10228182 | 3 | Back in **22.0 s** (12), with 776,000 failed posts | **Fails:** node 1 lapsed, and 93,317 signals took over 5 s. It was above capacity in calm |
+
+`flood` and `large-posts` last ran on F, below. `zone` and `starved` did not run.
+
 ## The runs on the way
 
-They ran with `look.py`, on the workloads' own seeds unless one is named. A *tenth* run has `--tenth --unprivileged`. Most end earlier than the gate's rows.
+They ran with `look.py`, on the workloads' own seeds unless one is named. Most end earlier than the gate's rows.
 
 | Build | What it adds |
 | --- | --- |
@@ -90,11 +104,31 @@ A calm p99 of 600 ms or more comes mostly from the last seconds before the kill,
 
 Only the heap shows a cost, of 2%. The release had 1.3 to 1.5 cores and 10 to 13 ms [on a quiet host](the-first-fixes-after-0.1.0.md#what-they-cost), so the gain in calm may be this host's doing.
 
+`busy` ran in turn on a quiet host, in group 9, on three fresh seeds. All audits passed, and no run waited for half a second.
+
+| | `ae0fa7da` | `e93b8a69` |
+| --- | --- | --- |
+| CPU for a post, µs | 66.7, 64.8, 67.8 | 70.8, 68.1, 67.6 |
+| p99, ms | 16.5, 15.7, 18.4 | 19.1, 18.0, 17.3 |
+| Heap a process, bytes | 3,018, 2,994, 3,028 | 3,098, 3,061, 3,089 |
+
+The means cost 4% more CPU and 1.3 ms, but the ranges overlap.
+
+**A heal takes twice as long as before.** `partition` ran with `look.py` on seed 9201283, and passed each time:
+
+| Group | Commit | Wait, s | All live after the heal, s | Thousands of sign-ins in each second from the heal |
+| --- | --- | --- | --- | --- |
+| 9 | `ae0fa7da` | 17 | 5.1 | 41, 45, 37, 21, 23, 10, 7 |
+| 8 | `58e20d0f` | 5 | 10.1 | 51, 31, 16, 13, 16, 29, 51, 36, 33, 6 |
+| 8 | The same, with no node refusing or shedding clients | 17 | 11.2 | 35, 43, 16, 13, 17, 30, 34, 51, 48, 42, 16 |
+
+So the guess that shedding causes it was wrong. There is a second wave of sign-ins, and all nodes' cores are full until it ends. It is not traced. The benchmark's clients have changed too: they now back off and move to another node when they are sent away.
+
 ## Why a survivor lapses
 
-In three of those four runs of `dense-death`, node 3 lapsed about 5 s after the kill, and gave 1.3 million subscriptions a `TIMEOUT`. It is the node with the disk's interrupts. Each time it was 2,750 ms behind plus its wait, which is the date of a dead node's news.
+In four of the five runs of `dense-death`, a survivor lapsed about 5 s after the kill, and gave up to 1.3 million subscriptions a `TIMEOUT`. Three times it was node 3, which has the disk's interrupts. Each time it was 2,750 ms behind plus its wait, which is the date of a dead node's news.
 
-Relays wait 1.25 s for their next owner. Beside a neighbour some 40,000 rooms miss that, so each survivor has 150,000 to 190,000 signals to give in the 1.25 s that are left. [A patch](../experiments/late-queues/queues.patch) logged node 3's queues from then on:
+Relays wait 1.25 s for their next owner. Beside a neighbour 40,000 to 50,000 rooms miss that, so each survivor has 150,000 to 225,000 signals to give in the 1.25 s that are left. [A patch](../experiments/late-queues/queues.patch) logged node 3's queues from then on:
 
 | After, ms | Signals that wait | Arrivals that wait | Of those, with the dead node's date |
 | --- | --- | --- | --- |
