@@ -89,6 +89,11 @@ public interface Host<M> {
   /** The bytes sent on a lane that the peer has not acknowledged, for pacing. */
   long backlog(NodeId to, Lane lane);
 
+  /** Whether nothing at all has come on the peer's stream for two pings' time, as in a cut. */
+  default boolean isSilent(NodeId peer) {
+    return false;
+  }
+
   /**
    * Tries once to open a stream to whoever listens there. Streams to the members of the view are
    * kept open without asking.

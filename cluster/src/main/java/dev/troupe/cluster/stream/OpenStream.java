@@ -450,6 +450,11 @@ final class OpenStream implements Stream {
   }
 
   @Override
+  public boolean isSilent() {
+    return silence >= Timing.SILENCE;
+  }
+
+  @Override
   public boolean isFallingSilent() {
     return silence >= Timing.LONG_SILENCE / 2;
   }

@@ -57,6 +57,11 @@ public interface Stream {
     return false;
   }
 
+  /** Whether it has not been heard for {@link Timing#SILENCE}. */
+  default boolean isSilent() {
+    return false;
+  }
+
   /** Whether senders should hold back. Cheap enough to ask at every send; false once ended. */
   boolean isCongested(Lane lane);
 

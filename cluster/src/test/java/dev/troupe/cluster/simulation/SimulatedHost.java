@@ -146,6 +146,11 @@ final class SimulatedHost<M> implements Host<M> {
   }
 
   @Override
+  public boolean isSilent(NodeId peer) {
+    return streams.get(peer) instanceof Stream stream && stream.isSilent();
+  }
+
+  @Override
   public void dial(Address address) {
     node.tcp.streamManager.dial(address);
   }

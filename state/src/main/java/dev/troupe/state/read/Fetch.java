@@ -6,9 +6,11 @@ import dev.troupe.state.message.QueryAnswer;
 import dev.troupe.state.peer.BatchingOutbox;
 import dev.troupe.state.peer.StatePeers;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +22,12 @@ abstract sealed class Fetch permits HomeRead, Observation, HoldersRead {
   final Query query;
   final Consumer<QueryAnswer> done;
   final long made;
-  final List<NodeId> awaited = new ArrayList<>(1);
-  private final List<NodeId> asked = new ArrayList<>(1);
+  final Set<NodeId> awaited = new LinkedHashSet<>(2);
+  private final Set<NodeId> asked = new HashSet<>(2);
   long askedAt;
 
   /** The nodes in whose windows it has a place. See {@link RecoveryLines}. */
-  @Nullable List<NodeId> places;
+  @Nullable Set<NodeId> places;
 
   Fetch(StatePeers peers, Query query, Consumer<QueryAnswer> done, long now) {
     this.peers = peers;
@@ -54,10 +56,9 @@ abstract sealed class Fetch permits HomeRead, Observation, HoldersRead {
 
   /** Asks a node, unless it has been. */
   final boolean ask(NodeId node, long now, BatchingOutbox<Query> queries) {
-    if (asked.contains(node)) {
+    if (!asked.add(node)) {
       return false;
     }
-    asked.add(node);
     awaited.add(node);
     askedAt = now;
     queries.add(node, query, 1);

@@ -22,6 +22,7 @@ final class HoldersRead extends Fetch {
   private final boolean waitsForSlow;
   private QueryAnswer joined;
   private int silent;
+  private long askedInEpoch = -1;
 
   HoldersRead(
       StatePeers peers,
@@ -47,9 +48,13 @@ final class HoldersRead extends Fetch {
 
   @Override
   Optional<QueryAnswer> advance(long now, BatchingOutbox<Query> queries) {
-    for (NodeId holder : roll.holders()) {
-      if (peers.isInReach(holder)) {
-        ask(holder, now, queries);
+    // This runs for every answer, and there may be a hundred holders.
+    if (askedInEpoch != peers.epoch()) {
+      askedInEpoch = peers.epoch();
+      for (NodeId holder : roll.holders()) {
+        if (peers.isInReach(holder)) {
+          ask(holder, now, queries);
+        }
       }
     }
     boolean waits = awaitsAnyoneNotLate() || (waitsForSlow && !awaited.isEmpty() && !isEnough());

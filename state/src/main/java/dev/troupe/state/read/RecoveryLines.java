@@ -2,9 +2,9 @@ package dev.troupe.state.read;
 
 import dev.troupe.process.NodeId;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +43,7 @@ final class RecoveryLines {
       if (needed.stream().filter(this::isFull).findFirst().orElse(null) instanceof NodeId full) {
         lines.computeIfAbsent(full, _ -> new ArrayDeque<>()).add(next);
       } else {
-        next.places = new ArrayList<>(needed);
+        next.places = new HashSet<>(needed);
         needed.forEach(node -> placesTaken.merge(node, 1, Integer::sum));
         return next;
       }

@@ -65,8 +65,11 @@ public final class WriteCoordinator {
   /** For so long after two writes have overlapped, a lingering one is taken for part of a flow. */
   private static final long FLOW_LASTS = Duration.ofMillis(100).toNanos();
 
+  /** {@code oldest} is the least number of its deliveries. */
+  private record Batch(List<Copy> copies, long oldest) {}
+
   private static final class Link {
-    final Map<Long, List<Copy>> batches = new LinkedHashMap<>();
+    final Map<Long, Batch> batches = new LinkedHashMap<>();
     long quietSince;
 
     /** The newest batch that was forgotten unanswered, and the oldest delivery in any such. */
@@ -77,11 +80,11 @@ public final class WriteCoordinator {
     void forgetBefore(long time) {
       for (var oldestFirst = batches.entrySet().iterator(); oldestFirst.hasNext(); ) {
         var batch = oldestFirst.next();
-        if (batch.getValue().getLast().sentAt - time >= 0) {
+        if (batch.getValue().copies.getLast().sentAt - time >= 0) {
           return;
         }
         forgottenBatch = batch.getKey();
-        forgottenDelivery = Math.min(forgottenDelivery, oldestIn(batch.getValue()));
+        forgottenDelivery = Math.min(forgottenDelivery, batch.getValue().oldest);
         oldestFirst.remove();
       }
     }
@@ -95,12 +98,8 @@ public final class WriteCoordinator {
 
     long oldestUnanswered() {
       return batches.values().stream()
-          .mapToLong(Link::oldestIn)
+          .mapToLong(Batch::oldest)
           .reduce(forgottenDelivery, Math::min);
-    }
-
-    private static long oldestIn(List<Copy> batch) {
-      return batch.stream().mapToLong(copy -> copy.delivery.number).min().orElseThrow();
     }
   }
 
@@ -235,14 +234,14 @@ public final class WriteCoordinator {
       return List.of();
     }
     link.onAnswer(batch);
-    List<Copy> answered = link.batches.remove(batch);
+    Batch answered = link.batches.remove(batch);
     if (answered == null) {
       return List.of();
     }
     long now = host.nanoTime();
     peers.patience().onAnswer(from, now - link.quietSince, now);
     link.quietSince = now;
-    return answered;
+    return answered.copies;
   }
 
   private void advance(DeltaDelivery delivery) {
@@ -325,7 +324,7 @@ public final class WriteCoordinator {
       Copy own = delivery.copyAt(next.get().name());
       (own == null ? addCopy(delivery, next.get()) : own).counts = true;
     }
-    if (delivery.isStranded && !peers.homesInReach(shard).isEmpty()) {
+    if (delivery.isStranded && !peers.homesInReach(shard).isEmpty() && mayBeInACut(delivery)) {
       enlistAll(delivery);
     }
     if (delivery.copyAt(host.self().name()) == null) {
@@ -333,8 +332,13 @@ public final class WriteCoordinator {
     }
   }
 
+  /** Nodes that are only slow answer an announcement, and more copies would make them slower. */
+  private boolean mayBeInACut(DeltaDelivery delivery) {
+    return delivery.copies.stream().anyMatch(copy -> host.isSilent(copy.node.id()));
+  }
+
   /**
-   * While the homes are silent but not yet out of reach, an announcement takes seconds. A stand-in
+   * While members are silent but not yet out of reach, an announcement takes seconds. A stand-in
    * that began its own only after another's failure would be too late. So one write goes to all.
    */
   private void enlistAll(DeltaDelivery delivery) {
@@ -372,13 +376,15 @@ public final class WriteCoordinator {
     if (link.batches.isEmpty()) {
       link.quietSince = host.nanoTime();
     }
-    link.batches.put(++lastBatch, batch);
+    long oldest = Long.MAX_VALUE;
     var entries = new ArrayList<Put.Entry>(batch.size());
     WriteUrgency urgency = WriteUrgency.LINGERING;
     for (Copy copy : batch) {
       entries.add(new Put.Entry(copy.delivery.delta, copy.delivery.checked, copy.isAnnounced));
       urgency = copy.urgency.compareTo(urgency) < 0 ? copy.urgency : urgency;
+      oldest = Math.min(oldest, copy.delivery.number);
     }
+    link.batches.put(++lastBatch, new Batch(batch, oldest));
     host.send(to, Lane.LIVE, new Put(lastBatch, List.copyOf(entries), urgency));
   }
 

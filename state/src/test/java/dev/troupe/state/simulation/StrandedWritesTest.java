@@ -162,6 +162,19 @@ class StrandedWritesTest {
     assertThat(story.await(outcome)).isInstanceOf(WriteOutcome.Acknowledged.class);
   }
 
+  /** S3150. Each node that got it would be a holder, whom every agreed read must ask. */
+  @Test
+  void aWriteWhoseHomesAreSlowButHeardGoesOnlyToItsStandIns() {
+    var story = new Story(1, 16);
+    List<Machine> others = story.others(KEY);
+    story.homes(KEY).forEach(home -> home.hangDisk(ofSeconds(10)));
+
+    story.await(orders(others.getFirst()).add("paid"));
+    story.pass(500);
+
+    assertThat(others).filteredOn(it -> SimulatedStorage.of(it).hasRowsUnder(KEY)).hasSize(3);
+  }
+
   private static Set<String> afterAZoneIsReplaced(boolean oldNodesRestart) {
     var simulation = new Simulation(1);
     var scenario = new ReplacedZoneScenario(simulation, ofSeconds(600));
