@@ -55,6 +55,26 @@ final class ClientLog {
     }
   }
 
+  /** Tells a reader whether a log has grown. Once the log exists, that takes no system call. */
+  static final class Growth {
+    private final Path path;
+    private @Nullable MappedByteBuffer header;
+
+    Growth(Path path) {
+      this.path = path;
+    }
+
+    boolean isBeyond(long offset) throws IOException {
+      if (header == null && path.toFile().length() >= HEADER) {
+        try (FileChannel in = FileChannel.open(path)) {
+          header = in.map(FileChannel.MapMode.READ_ONLY, 0, HEADER);
+        }
+      }
+      VarHandle.acquireFence();
+      return header != null && header.getLong(0) > offset;
+    }
+  }
+
   private static long readLength(FileChannel in) throws IOException {
     ByteBuffer header = ByteBuffer.allocate(HEADER);
     return in.read(header, 0) == HEADER ? header.getLong(0) : 0;

@@ -36,6 +36,9 @@ final class Courier {
   /** At 2 ms, the senders to 19 heirs took 0.4 cores from a node that had none to spare. */
   private static final Duration POLL = Duration.ofMillis(25);
 
+  /** Trips go to all nodes at once, and so make at most a thousand chunks a second together. */
+  private static final Duration POLL_FOR_EACH_NODE = Duration.ofMillis(1);
+
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final Duration RETRY = Duration.ofMillis(200);
 
@@ -69,13 +72,23 @@ final class Courier {
     }
   }
 
-  /** Sends one log until it is interrupted. */
+  /** Sends one log of a kill or a drain until it is interrupted. */
   void send(Route route, ClientLog log) throws InterruptedException {
+    send(route, log, POLL);
+  }
+
+  /** The same for a log of {@link Trips}. */
+  void sendTrips(Route route, ClientLog log) throws InterruptedException {
+    Duration forAll = POLL_FOR_EACH_NODE.multipliedBy(addresses.size());
+    send(route, log, forAll.compareTo(POLL) > 0 ? forAll : POLL);
+  }
+
+  private void send(Route route, ClientLog log, Duration poll) throws InterruptedException {
     while (true) {
       try (var socket = new Socket()) {
         int port = guideOf(route.to()).call(WhichPort::new, PATIENCE);
         socket.connect(new InetSocketAddress(hostOf(route.to()), port), (int) PATIENCE.toMillis());
-        send(route, log, socket);
+        send(route, log, poll, socket);
       } catch (CallFailedException | IOException failure) {
         LOG.debug("Cannot send the clients of {} yet", route, failure);
         Thread.sleep(RETRY);
@@ -88,7 +101,7 @@ final class Courier {
   }
 
   /** The receiver says how much of the log it has, at first and after each chunk. */
-  private void send(Route route, ClientLog log, Socket socket)
+  private void send(Route route, ClientLog log, Duration poll, Socket socket)
       throws IOException, InterruptedException {
     socket.setTcpNoDelay(true);
     var in = new DataInputStream(socket.getInputStream());
@@ -101,7 +114,7 @@ final class Courier {
       sent.put(route, offset);
       log.awaitMoreThan(offset);
       if (log.length() - offset < Route.CHUNK_BYTES) {
-        Thread.sleep(POLL);
+        Thread.sleep(poll);
       }
       ByteBuffer lines = ClientLog.read(route.file(stage), offset, Route.CHUNK_BYTES);
       out.writeLong(offset);

@@ -112,7 +112,7 @@ final class Moves {
           try {
             var log = new ClientLog(route.file(stage));
             if (!sharesFolder && node != stage.index()) {
-              background.start("sending trips", () -> courier.send(route, log));
+              background.start("sending trips", () -> courier.sendTrips(route, log));
             }
             return log;
           } catch (IOException failure) {

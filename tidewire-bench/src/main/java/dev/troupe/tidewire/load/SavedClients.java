@@ -49,6 +49,7 @@ final class SavedClients {
 
   private final Listener listener;
   private final Path file;
+  private final ClientLog.Growth growth;
   private final long faultAt;
   private final Long2ObjectMap<Saved> clients = new Long2ObjectOpenHashMap<>();
   private long offset;
@@ -64,13 +65,15 @@ final class SavedClients {
   SavedClients(Path file, long faultAt, Listener listener) {
     this.listener = listener;
     this.file = file;
+    growth = new ClientLog.Growth(file);
     this.faultAt = faultAt;
   }
 
   /** Reads what has been appended, and returns the clients that have departed meanwhile. */
   LongList readOn() throws IOException {
     LongList departed = new LongArrayList();
-    for (ByteBuffer in; (in = ClientLog.read(file, offset, Route.CHUNK_BYTES)).hasRemaining(); ) {
+    while (growth.isBeyond(offset)) {
+      ByteBuffer in = ClientLog.read(file, offset, Route.CHUNK_BYTES);
       offset += in.remaining();
       while (in.hasRemaining()) {
         long head = in.getLong();
