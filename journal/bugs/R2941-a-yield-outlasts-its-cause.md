@@ -6,6 +6,8 @@
 
 **Cause,** by reading. Nodes that share cores count each other's time as denied, and a wait of 5 ms then starts a yield. `Health.lookAtYield` keeps it up while the cores are over 85% used or denied, for up to `LONGEST_RECOVERY`. It does not ask whether the others have more room.
 
-**Why it is open.** No fix has been tried. A yield could end, or not begin, where no peer is better off.
+**Fix.** A node that is squeezed or full itself no longer renews a peer's place to yield, unless that peer is 50 ms behind. The place runs out with its lease, after 54 s. That still outlasts a recovery which fills all cores, in which nothing should be taken back.
 
-**Test.** None.
+**Test.** `HealthTest#aYieldEndsWithinAMinuteOnceNoOtherNodeIsBetterOff` failed in both its cases without it.
+
+**Cost.** In a cluster that stays full for over a minute, a node with slightly fewer cores takes its rooms back.

@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * own, one for every 6 members. If it stalls all the same, it rests in that place, once most nodes
  * have room for its clients.
  *
- * <p>No node gives a place for what ails it too. Then the cause is shared, and moves would not
- * help.
+ * <p>No node gives a place for what ails it too, or renews one to yield while it has no room. Then
+ * the cause is shared, and moves would not help.
  */
 public final class Health implements Protocol<HealthMessage> {
   /** What a node does about being sick. No method may block. */
@@ -298,9 +298,18 @@ public final class Health implements Protocol<HealthMessage> {
         host.send(patient, Lane.URGENT, new Full());
         return;
       }
+    } else if (!patient.equals(host.self().id()) && isNoBetterOff(request)) {
+      return;
     }
     places.put(patient, new Place(request.ailment(), host.nanoTime() + LEASE));
     host.send(patient, Lane.URGENT, new Grant(request.sentAt(), symptoms.ofCores.isFull()));
+  }
+
+  /** The place then runs out with its lease, which outlasts a recovery that fills all cores. */
+  private boolean isNoBetterOff(Request request) {
+    return request.ailment() == Ailment.CORES
+        && request.delayNanos() < CoreSymptoms.BEHIND
+        && (symptoms.ofCores.isSqueezed() || symptoms.ofCores.isFull());
   }
 
   private boolean hasToo(Request request) {

@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Simulated nodes, whose disks and links are as the test says. */
 class HealthTest implements Scenario {
@@ -222,6 +224,25 @@ class HealthTest implements Scenario {
     squeezed.used = 0.4;
     squeezed.wait = QUICK;
     cluster.runUntil(ofSeconds(30), () -> !squeezed.rests);
+  }
+
+  /** R2941. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.3, 0.5})
+  void aYieldEndsWithinAMinuteOnceNoOtherNodeIsBetterOff(double used) {
+    Patient first = start(1, 5);
+    first.squeeze(ofMillis(20));
+    cluster.runUntil(ofSeconds(6), first.health::isYielding);
+
+    for (Patient sharing : patients) {
+      sharing.wait = QUICK;
+      sharing.used = used;
+      sharing.stolen = 0.48;
+    }
+
+    cluster.runUntil(ofSeconds(60), () -> !first.rests && first.health.ailment() == null);
+    cluster.runFor(ofMinutes(2));
+    assertThat(first.timesRested).isOne();
   }
 
   @Test
