@@ -36,7 +36,7 @@ A fixed 4 s was too late on a starved node. Telling 2,000 sockets took 0.6 to 1.
 ## What is left
 
 - No thread runs during a pause of the JVM. Clients are told at its end.
-- A process hears `Suspended` only in a turn, and after the mail that it has. A `Reader` is not suspended at all. Only `Lateness.watch` has the bound.
+- A process hears `Suspended` only in a turn, and a plain subscriber after the mail that it has. Only `Lateness.watch` needs no worker.
 - Posts that an `Audience` holds back lose their dates, and a session's own timers have none. On a node that is late with nothing else, such a signal can take 6 s.
 - A quick subscriber that shares its behaviour's class with a computing crowd waits in the same braked lanes, and is not suspended for that.
 - A node that stays behind kept its clients, until it learnt to [shed them](shedding-clients.md).

@@ -781,7 +781,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [T2437](T2437-memory-outlasts-a-topics-limits.md). An owner's memory serves posts that no erasure can find
 - [D2438](D2438-a-size-counts-what-is-gone.md). A topic's size counts what was replaced or erased
 - [T2439](T2439-an-edit-outlives-its-post.md). An edit's notice outlives its post (*open*)
-- [W2460](W2460-a-late-node-leaves-its-clients-in-silence.md). A late node leaves its clients with neither posts nor a signal (*open*)
+- [W2460](W2460-a-late-node-leaves-its-clients-in-silence.md). A late node leaves its clients with neither posts nor a signal
 - [W2461](W2461-a-signals-check-blocks-its-session.md). A user who types gets no posts, if `mayPost` blocks
 - [T2462](T2462-an-erased-post-is-replayed.md). An erased post is replayed to a client that connects after the erasure
 - [W2463](W2463-a-join-is-done-during-a-lapse.md). A join is `done` during a lapse, although its room is not live
@@ -879,4 +879,6 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2791](D2791-a-flood-writes-its-journal-twice.md). A flood writes its journal twice
 - [R2732](R2732-a-pause-after-the-end-makes-a-signal-late.md). A short pause just after a process's end makes its signals late
 - [R2941](R2941-a-yield-outlasts-its-cause.md). A yield lasts for minutes on busy cores, and `status` is not well meanwhile
+- [S3150](S3150-slow-homes-make-all-nodes-holders.md). Among 120 nodes, a slow moment keeps shared state's threads full for good
+- [W3151](W3151-a-slow-lessee-fills-every-wardens-time.md). One slow lessee makes every warden slow
 - [D2851](D2851-status-takes-back-that-writes-have-settled.md). `status --wait` ends its wait, and then says that no backup may begin

@@ -10,7 +10,11 @@
 
 **Test.** `LateNodeTest` and `LateSubscriberTest` hold the workers while the network runs. `DatedMailTest` has the dates. The cases are in `verify/cases/lateness`.
 
-**What is open.** A library's `Reader` is not suspended in a lapse, and a subscriber hears `Suspended` only after the mail that it has. Suspending the feeds would not do: the next late frame makes a reader live again, and the chat's clients would get a notice for each room beside `interrupted`. An application must tell its clients through `Lateness.watch`, as the chat does. `LateSubscriberTest#aReaderIsToldToo` is marked.
+**Readers.** A `Reader` was at first left out. Now each that has been live is enrolled, and gets a turn among the signals when a lapse begins or ends. It also looks before each update, so the news does not wait behind its mail. Its cursors know nothing of it. Suspending the feeds would not have done: the next late frame makes a reader live again. The chat's sessions opt out, since their clients are told from outside. `LateSubscriberTest#aReaderIsToldToo` failed before.
+
+**What is left.** A process hears anything only in a turn, and a plain subscriber after the mail that it has. The time that such mail takes is its own handler's, once the signals' line has given it a turn.
+
+**Cost.** [The design's page](../telling-from-outside.md#cost) has that of the lapse. A reader that does not opt out takes about 150 bytes more, by counting.
 
 ## W2480. The fix suspended the bystanders of subscribers that compute
 

@@ -3,7 +3,6 @@ package dev.troupe.node;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.fixture.HeldWorkers;
 import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Behavior;
@@ -70,7 +69,6 @@ class LateSubscriberTest {
   }
 
   @Test
-  @KnownBug("W2460")
   void aReaderIsToldToo(@TempDir Path folder) throws InterruptedException {
     Topic<String> news = startWithATopic(folder);
     Node late = nodes.getFirst();
@@ -96,8 +94,13 @@ class LateSubscriberTest {
 
     try (var _ = new HeldWorkers(late)) {
       assertThat(news.publish("late").join()).isInstanceOf(Receipt.Accepted.class);
-      assertThat(heard.poll(5, SECONDS)).isNotNull();
+      assertThat(heard.poll(5, SECONDS)).isEqualTo(new Event.Suspended<>("world", Reason.TIMEOUT));
     }
+
+    assertThat(heard.poll(PATIENCE.toSeconds(), SECONDS))
+        .isInstanceOfSatisfying(
+            Event.Published.class, it -> assertThat(it.message()).isEqualTo("late"));
+    assertThat(heard.poll(PATIENCE.toSeconds(), SECONDS)).isInstanceOf(Event.Live.class);
   }
 
   private Topic<String> startWithATopic(Path folder) {

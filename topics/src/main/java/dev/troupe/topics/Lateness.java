@@ -13,10 +13,10 @@ import java.time.Duration;
  * a second for a second. A process that is slow or blocked by itself does not count. Nor does one
  * that is held back among many of its kind that compute, unless the node is short of cores.
  *
- * <p>A lapse suspends those who have {@linkplain Subscribable#subscribe subscribed}. Their messages
- * go on, and they are live again at its end. But a process hears of it only in a turn, after the
- * mail that it has, and a {@link Reader} knows nothing of it. So whoever serves clients {@linkplain
- * #watch watches} from outside, and tells them.
+ * <p>A lapse suspends those who have {@linkplain Subscribable#subscribe subscribed}, and each
+ * {@link Reader}. Their messages go on, and they are live again at its end. But a process hears of
+ * it only in a turn, and a subscriber after the mail that it has. So whoever serves clients
+ * {@linkplain #watch watches} from outside, and tells them.
  */
 public interface Lateness {
   /** The longest that such work had waited on this node, at the last look. */

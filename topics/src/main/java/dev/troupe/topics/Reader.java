@@ -72,6 +72,12 @@ public interface Reader<E> {
     return isLive(topic);
   }
 
+  /**
+   * It will not be suspended when its node {@linkplain Lateness lapses}. This is for a process
+   * whose clients are told of that from outside. Call it before the first topic is added.
+   */
+  default void ignoreLapses() {}
+
   /** Whether the topic has been added, and not removed since. */
   boolean contains(String topic);
 

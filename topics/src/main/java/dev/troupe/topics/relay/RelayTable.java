@@ -42,6 +42,7 @@ public final class RelayTable {
   /** Whether it has ever had any. */
   volatile boolean hasPlainSubscribers;
 
+  final LapsingReaders readers = new LapsingReaders();
   final LongAdder subscribers = new LongAdder();
   final Mailboxes mailboxes = new Mailboxes();
   final AtomicLong bytesOfTails = new AtomicLong();
@@ -133,12 +134,16 @@ public final class RelayTable {
 
   /**
    * For the thread that looks at the workers' queues; see {@link NodeLateness#onLook}. It suspends
-   * the plain subscribers itself, since their relays' steps may be what is late.
+   * the subscribers and readers itself, since their relays' steps may be what is late.
    */
   public void onLook(Backlog.Oldest oldest, long unread) {
     boolean hadLapsed = lateness.hasLapsed();
     lateness.onLook(oldest, unread, engine.nanoTime());
-    if (!hasPlainSubscribers || hadLapsed == lateness.hasLapsed()) {
+    if (hadLapsed == lateness.hasLapsed()) {
+      return;
+    }
+    (hadLapsed ? WorkClass.RECOVERY : WorkClass.SIGNAL).run(readers::wakeAll);
+    if (!hasPlainSubscribers) {
       return;
     }
     if (hadLapsed) {

@@ -118,6 +118,7 @@ public final class Session extends Trust
   @Override
   public void onStart(Context<SessionMessage> self) {
     reader = chat.rooms().reader(self.pid(), Forwarder.FORWARD);
+    reader.ignoreLapses(); // The guard tells its client.
     following = new Following(self, chat, client, reader, this);
     chat.guard().add(self.pid(), client);
     client.enterPhase();
