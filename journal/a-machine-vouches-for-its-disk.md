@@ -39,6 +39,6 @@ Four files of 1 kB in `/dev/shm` for each data folder, which stay until it is de
 
 ## The checks
 
-`OwnDiskStoriesTest` has restarts of each survivor, three kinds of snapshot, damage and a power cut. `SureVotersTest` has the first, third and fourth rule; the second has no test. The simulator's machines keep their marks through a kill, so every scenario meets this. `log.pml` has the cases `own-disks` and `own-disk-and-a-swap`, which hold in 5.8 and 27 million states, and catches `any-disk-proven`. Membership has no model. On real nodes, `quorums/restart-beside-two-dead` and `quorums/rollback-beside-two-silent` pass.
+`OwnDiskStoriesTest` has restarts of each survivor, three kinds of snapshot, damage and a power cut. `SureVotersTest` has the first, third and fourth rule. The simulator's machines keep their marks through a kill, so every scenario meets this. `log.pml` has the cases `own-disks` and `own-disk-and-a-swap`, which hold in 5.8 and 27 million states, and catches `any-disk-proven`. `VotersModelTest` searches membership's rules, and [found three holes](bugs/C3120-replaced-voters-can-begin-a-second-history.md). On real nodes, `quorums/restart-beside-two-dead` and `quorums/rollback-beside-two-silent` pass.
 
 **Under load it was run once, and that run failed its audit.** Of nine small nodes on eight cores two died for good, two more were killed and started 15 s later, and a fifth was restarted. All came back with no operator, and nothing was lost, missed or repeated. Posts waited up to 21 s, and 3,683 failed. The audit found names lost and timeouts that no event explains, whose examples date from the set-up on full cores ([L2609](bugs/L2609-a-new-cluster-stalls-on-few-cores.md)), 29 such retries, and presence over 3 s late 32 times. None of those was traced.

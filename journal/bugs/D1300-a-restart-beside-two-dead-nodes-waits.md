@@ -15,3 +15,5 @@
 **Still open.** After a reboot, or in a new pod, nothing proves it, and the group waits as above. `LostZoneStoriesTest#norIsOneWhoseMachineHasLostItsPower` is marked. The view also waits if two of three surviving voters restart at once.
 
 **Sign-ins wait too.** In the chat's checker, seed 918231 restarts one node beside two dead ones. Some 30 sign-ins then got neither an answer nor a close for 12 to 14 s, until the two were back. `ae0fa7da` does the same. By reading, `SignIn.look` counts the restarted node as in reach, although its seats do not vote.
+
+**Cost.** [The decision](../a-machine-vouches-for-its-disk.md#the-cost) has it: four small files in shared memory, and one store to memory for each sync.

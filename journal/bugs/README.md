@@ -436,6 +436,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [C430](C430-a-window-never-grows-to-a-peer-that-became-far.md). A stream to a peer that has become far ends as too slow (*open*)
 - [N460](N460-a-zone-dies-during-a-repair.md). A zone that dies while a lost node is being replaced stops the cluster for good (*open*)
 - [D1300](D1300-a-restart-beside-two-dead-nodes-waits.md). After a restart beside two dead nodes, logs wait for an operator (*open*)
+- [C3120](C3120-replaced-voters-can-begin-a-second-history.md). Replaced voters that run on beyond a cut can begin a second history
 - [N461](N461-replacing-a-zone-stops-its-groups.md). A minute after a zone has died, its groups stop while their new seats catch up
 - [W462](W462-the-audit-counts-a-killed-nodes-last-moment-twice.md). On separate machines the audit counts a killed node's last moment twice
 - [W1340](W1340-the-audit-depends-on-the-order-of-entries.md). The audit's counts depend on the order in which it reads

@@ -33,10 +33,13 @@ public record Evidence(
         || (there != null && location.excludes(there));
   }
 
-  /** Whether {@code earlier} may have left its folder, from which another start may continue it. */
+  /**
+   * Whether {@code earlier} may have left its folder, from which another start may continue it. An
+   * operator's word does not tell, since that machine may start again later.
+   */
   boolean isApartFrom(NodeId earlier, Agreement agreement) {
     NodeLocation there = agreement.locations().get(earlier);
-    return !confirmed && (there == null || !location.hasFolderOf(there));
+    return there == null || !location.hasFolderOf(there);
   }
 
   /** Whether this start has all that {@code earlier} has stored, which has ended. */

@@ -6,11 +6,11 @@ import dev.troupe.process.NodeId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiPredicate;
 
 /**
  * Who must answer before an epoch may start without a leader.
@@ -25,7 +25,8 @@ import java.util.function.BiPredicate;
  *
  * <p>A voter that was replaced may still be running, and voting, beyond a cut. So most voters must
  * answer either themselves, or through a later start that has {@link Evidence} of their end. Two
- * that may be running must not have a third either, from which a start could be continued.
+ * that may be running must not have a third either, from which a start could be continued. A base
+ * that is not known to be released has not ended the epoch before it, so the same goes for that.
  *
  * @param base the newest agreement found, which does not exist at a founding
  * @param released the number of the newest agreement that is known to be released
@@ -49,11 +50,11 @@ record Quorum(
                   + " A node that runs another release seems gone too, so upgrade it instead")
               .formatted(keepers));
     }
-    List<String> doubted = replacedVoters(present, shown, (it, voter) -> !it.rulesOut(voter, base));
-    List<String> apart = replacedVoters(present, shown, (it, voter) -> it.isApartFrom(voter, base));
-    boolean mayHaveASuccessor =
-        SureVoters.mayBeContinued(base, base.voters()) && !doubted.containsAll(apart);
-    if (doubted.size() + (mayHaveASuccessor ? 1 : 0) >= base.majority()) {
+    Set<String> doubted = new LinkedHashSet<>(mayGoOnElsewhere(base.voters(), present, shown));
+    if (released != base.number()) {
+      doubted.addAll(mayGoOnElsewhere(base.outgoing(), present, shown));
+    }
+    if (!doubted.isEmpty()) {
       return Optional.of(
           ("word that the voters %s are not also running where they ran before; make sure of"
                   + " that, then run 'bin/troupe confirm' for them")
@@ -82,27 +83,39 @@ record Quorum(
   }
 
   private boolean areMostSure(Collection<Member> present, Map<NodeId, Evidence> shown) {
-    boolean isOfAFullCall =
-        base.epoch() == base.number() && (base.outgoing().isEmpty() || base.number() == 1);
-    return (released == base.number() || !isOfAFullCall)
-        && new SureVoters(base, present, shown).areMost();
+    return !mayBeOfAFailedCall() && new SureVoters(base, present, shown).areMost();
   }
 
-  private List<String> replacedVoters(
-      Collection<Member> present,
-      Map<NodeId, Evidence> shown,
-      BiPredicate<Evidence, NodeId> which) {
-    List<String> found = new ArrayList<>();
-    for (NodeId voter : base.voters()) {
+  /** The proposal of a call to all does not say who the voters before it were. */
+  private boolean mayBeOfAFailedCall() {
+    return released != base.number()
+        && base.epoch() == base.number()
+        && (base.outgoing().isEmpty() || base.number() == 1);
+  }
+
+  /**
+   * Those of these voters that may be running still, if they could begin an epoch, or else none.
+   */
+  private Set<String> mayGoOnElsewhere(
+      List<NodeId> voters, Collection<Member> present, Map<NodeId, Evidence> shown) {
+    Set<String> doubted = new LinkedHashSet<>();
+    boolean hasOneMoved = mayBeOfAFailedCall();
+    for (NodeId voter : voters) {
       for (Member member : present) {
-        Evidence evidence = shown.get(member.id());
-        boolean replacesIt = member.name().equals(voter.name()) && !member.id().equals(voter);
-        if (replacesIt && evidence != null && which.test(evidence, voter)) {
-          found.add(voter.name());
+        if (member.name().equals(voter.name()) && shown.get(member.id()) instanceof Evidence it) {
+          boolean replacesIt = !member.id().equals(voter);
+          boolean hasReplacedOne =
+              mayBeOfAFailedCall() && base.view().unconfirmed().containsKey(voter.name());
+          if ((replacesIt && !it.rulesOut(voter, base)) || (hasReplacedOne && !it.confirmed())) {
+            doubted.add(voter.name());
+          } else {
+            hasOneMoved |= replacesIt && it.isApartFrom(voter, base);
+          }
         }
       }
     }
-    return found;
+    boolean mayHaveASuccessor = hasOneMoved && SureVoters.mayBeContinued(base, voters);
+    return doubted.size() + (mayHaveASuccessor ? 1 : 0) > voters.size() / 2 ? doubted : Set.of();
   }
 
   /**

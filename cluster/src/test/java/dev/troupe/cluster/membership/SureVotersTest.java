@@ -28,6 +28,8 @@ class SureVotersTest {
   private int version = Versions.NEWEST;
   private long epoch = VIEW - 1;
   private long released = VIEW;
+  private Map<String, Long> unconfirmed = Map.of();
+  private List<NodeId> outgoing = List.of();
 
   @Test
   void twoThatRunAndOneThatIsContinuedDo() {
@@ -85,6 +87,55 @@ class SureVotersTest {
     assertThat(missing()).isEmpty();
   }
 
+  /** C3120. The third's old machine may start again, and continue it beside the two. */
+  @Test
+  void itIsNotEnoughToConfirmTheThird() {
+    running("d", "e");
+    Stream.of("a", "b")
+        .forEach(it -> add(it, new Evidence(ELSEWHERE, Optional.empty(), false, List.of())));
+    add("c", new Evidence(ELSEWHERE, Optional.empty(), true, List.of()));
+
+    assertThat(missing()).get().asString().contains("[a, b]", "confirm");
+  }
+
+  /** C3120. The three may know nothing of it, and begin an epoch by themselves. */
+  @Test
+  void aSealThatHasReplacedThreeVotersRulesThemOutOnlyOnceItIsReleased() {
+    running("a", "b", "c", "d", "e");
+    epoch = VIEW;
+    outgoing =
+        Stream.of(member("a", 9), member("b", 9), member("c", 9), member("d", 1), member("e", 1))
+            .map(Member::id)
+            .toList();
+    Stream.of("a", "b", "c")
+        .forEach(
+            it ->
+                shown.put(
+                    new NodeId(it, 1), new Evidence(HERE, Optional.empty(), false, List.of())));
+    assertThat(missing()).isEmpty();
+
+    released = VIEW - 1;
+    assertThat(missing()).get().asString().contains("[a, b, c]", "confirm");
+  }
+
+  /** C3120. That call may have been the one to replace b and c. */
+  @Test
+  void aCallThatMayHaveFailedRulesNobodyOut() {
+    running("b", "c", "d", "e");
+    Stream.of("b", "c")
+        .forEach(
+            it ->
+                shown.put(
+                    new NodeId(it, 1), new Evidence(HERE, Optional.empty(), false, List.of())));
+    add("a", new Evidence(ELSEWHERE, Optional.empty(), false, List.of()));
+    epoch = VIEW;
+    unconfirmed = Map.of("b", VIEW, "c", VIEW);
+    assertThat(missing()).isEmpty();
+
+    released = VIEW - 1;
+    assertThat(missing()).get().asString().contains("[a, b, c]", "confirm");
+  }
+
   private void running(String... names) {
     Stream.of(names).forEach(name -> present.add(member(name, 1)));
   }
@@ -106,8 +157,10 @@ class SureVotersTest {
             1,
             epoch,
             all.stream().map(Member::id).toList(),
-            List.of(),
-            new View(VIEW, members, Set.of(), List.of()).speaking(version),
+            outgoing,
+            new View(1, members, Set.of(), List.of())
+                .followedBy(VIEW, members, Set.of(), Set.of(), unconfirmed, List.of())
+                .speaking(version),
             all.stream().collect(Collectors.toMap(Member::id, _ -> HERE)),
             List.of());
     return new Quorum(base, released, Set.of(), List.of(), 0).missing(present, shown);
