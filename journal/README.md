@@ -10,6 +10,7 @@ and the code that lost is in [experiments/](../experiments/README.md). [Bugs](bu
 | --- | --- |
 | Why the design is as it is | [Running processes](running-processes.md), [one holder for a name](one-holder-for-a-name.md), [one log for each name](one-log-for-each-name.md), [topics](topics.md) and [one record for each user](one-record-for-each-user.md) |
 | What limits the speed today | [Slow machines among thirty](slow-machines-among-thirty.md) |
+- [120 machines again](120-machines-again.md)
 | How the promises are checked | [The last check](the-last-check.md), [checking from outside](checking-from-outside.md), [simulating the cluster](simulating-the-cluster.md) and [why the checks missed some bugs](why-the-checks-missed-them.md) |
 | The thresholds behind the manual's rules | [The edge cases of 0.1.0](edge-cases/0.1.0.md) |
 

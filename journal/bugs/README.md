@@ -882,4 +882,5 @@ Those marked *open* are not, or not wholly, fixed.
 - [R2941](R2941-a-yield-outlasts-its-cause.md). A yield lasts for minutes on busy cores, and `status` is not well meanwhile
 - [S3150](S3150-slow-homes-make-all-nodes-holders.md). Among 120 nodes, a slow moment keeps shared state's threads full for good
 - [W3151](W3151-a-slow-lessee-fills-every-wardens-time.md). One slow lessee makes every warden slow
+- [R3152](R3152-two-late-tasks-lapse-a-survivor.md). A survivor lapses for a few tasks, while recovery has half of its time
 - [D2851](D2851-status-takes-back-that-writes-have-settled.md). `status --wait` ends its wait, and then says that no backup may begin

@@ -97,6 +97,7 @@ public final class Backlog {
     scheduler.slowTasks.forEachBraked(task -> excuse(task, now - before));
     scheduler.slowTasks.forEach(this::note);
     share = measureShare();
+    scheduler.deferred.onOldest(age, now);
     return new Oldest(waited, age, share);
   }
 

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * it would lose anyway, for longer. So every slot gives it its share. After six seconds that grows
  * to three quarters, since live work alone would then fill the node.
  *
+ * <p>While any queue has work that is <em>nearly late</em>, signals are overdue at once, and
+ * recovery gets only idle time. Such work may stand among the live tasks, and one that is late
+ * interrupts all of the node's subscribers.
+ *
  * <p>A process is in each queue at most once, which bounds them.
  */
 final class DeferredTasks {
@@ -41,6 +45,14 @@ final class DeferredTasks {
 
   private static final int STARVED_TO_LIVE = 3;
 
+  /** Work that has been owed for so long is nearly late. A dead node's signals begin there. */
+  private static final long NEARLY_LATE_NANOS = 2_500_000_000L;
+
+  /** By then it is late. One slow peer's mail is always old, and must not stop recovery. */
+  private static final long LONGEST_RUSH_NANOS = 1_500_000_000;
+
+  private static final long BETWEEN_RUSHES_NANOS = 6_000_000_000L;
+
   private final Waves signals = new Waves();
   private final Waves recovery = new Waves();
   private final int firstSlot;
@@ -51,6 +63,10 @@ final class DeferredTasks {
   private long crowdBegan;
   private volatile boolean isPressing;
   private volatile boolean isStarved;
+
+  // The thread that looks at the backlog writes these two.
+  private long rushBegan = System.nanoTime() - BETWEEN_RUSHES_NANOS;
+  private volatile boolean isInARush;
 
   DeferredTasks(int slots) {
     firstSlot = slots - Math.max(1, slots / 2);
@@ -96,6 +112,17 @@ final class DeferredTasks {
     return isOfOneCrowd && !isStarved;
   }
 
+  /** For the {@link Backlog}: the oldest work in any queue has been owed for {@code age}. */
+  void onOldest(long age, long now) {
+    boolean isNearlyLate = age >= NEARLY_LATE_NANOS;
+    if (isNearlyLate && now - rushBegan >= BETWEEN_RUSHES_NANOS) {
+      rushBegan = now;
+    }
+    if (isInARush != (isNearlyLate && now - rushBegan < LONGEST_RUSH_NANOS)) {
+      isInARush = !isInARush;
+    }
+  }
+
   /** How many times as long as live work these tasks get, on a slot that takes them. */
   int timesLive() {
     return isOverdue() ? OVERDUE_TO_LIVE : isStarved ? STARVED_TO_LIVE : 1;
@@ -103,12 +130,12 @@ final class DeferredTasks {
 
   /** Whether signals are overdue. */
   boolean isOverdue() {
-    return signals.isOverdue();
+    return isInARush ? !signals.isEmpty() : signals.isOverdue();
   }
 
   /** The slots from this one on take these tasks at present. */
   int firstSlot() {
-    return isPressing || signals.isOverdue() || recovery.isOverdue() ? 0 : firstSlot;
+    return isPressing || isOverdue() || recovery.isOverdue() ? 0 : firstSlot;
   }
 
   /** Whether a task waits that has a claim to a share of the slot's time. */
@@ -127,11 +154,11 @@ final class DeferredTasks {
   }
 
   boolean hasTaskInsteadOfSleeping() {
-    return recovery.isOverdue();
+    return isInARush ? !recovery.isEmpty() : recovery.isOverdue();
   }
 
   private boolean takesRecovery(int slot) {
-    return slot >= firstSlot || isPressing;
+    return !isInARush && (slot >= firstSlot || isPressing);
   }
 
   /** A queue that knows since when its tasks have kept coming. */

@@ -60,6 +60,41 @@ class DeferredTasksTest {
     }
   }
 
+  /** R3152. */
+  @Test
+  void whileWorkIsNearlyLateSignalsAreOverdueAndRecoveryGetsOnlyIdleTime() {
+    var deferred = new DeferredTasks(4);
+    long now = System.nanoTime();
+    deferred.addRecovery(_ -> {});
+    deferred.addSignal(_ -> {});
+
+    deferred.onOldest(Duration.ofMillis(2750).toNanos(), now);
+
+    assertThat(deferred.timesLive()).isEqualTo(DeferredTasks.OVERDUE_TO_LIVE);
+    assertThat(deferred.poll(0)).isNotNull();
+    assertThat(deferred.hasTaskFor(3)).isFalse();
+    assertThat(deferred.poll(3)).isNull();
+    assertThat(deferred.hasTaskInsteadOfSleeping()).isTrue();
+
+    deferred.onOldest(0, now + HALF_A_SECOND.toNanos());
+    assertThat(deferred.hasTaskFor(3)).isTrue();
+  }
+
+  @Test
+  void workThatStaysOldLeavesRecoveryMostOfItsTime() {
+    var deferred = new DeferredTasks(4);
+    long began = System.nanoTime();
+    deferred.addRecovery(_ -> {});
+
+    int looksWithAShare = 0;
+    for (int look = 0; look < 120; look++) {
+      deferred.onOldest(Duration.ofSeconds(3).toNanos(), began + look * 100_000_000L);
+      looksWithAShare += deferred.hasTaskFor(3) ? 1 : 0;
+    }
+
+    assertThat(looksWithAShare).isEqualTo(90);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"SIGNAL", "RECOVERY"})
   void overdueTasksRunOnEverySeat(Priority priority) {
