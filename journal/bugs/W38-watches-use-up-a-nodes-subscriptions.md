@@ -14,4 +14,8 @@
 
 **Cost.** One more notice in the protocol, and a future for each watch. A node serves half as many watches. Greedy clients can still have others' watches refused: those beyond ten with 400 connections, and all with 10,000 more. With a full budget, a node has subscriptions for 500,000 users.
 
-**Still open.** A greedy session keeps what it has, so a newcomer gets only its first ten. `WatchBudgetTest#norDoesItKeepOthersFromAsManyAsItHas` is marked. A share for each user would only double the users that it takes, so the cure is to take watches away from the greediest.
+**The second fix.** A greedy session kept what it had, so a newcomer got only its first ten. Now, once all watches are taken, a new one displaces the newest of the user who has the most, on all devices together. That user gets `watch_refused`, which both clients already retry. The reserve for first watches is gone. `WatchBudgetTest#norDoesAUserKeepOthersFromAsManyAsItHasOnAllItsDevices` shows it.
+
+A share for each user would only double the users that it takes, and a share of what is free leaves nothing after a few hundred of them.
+
+**Its cost.** About 100 bytes and one short lock for each watch. A watch that was granted can be taken away.

@@ -162,7 +162,7 @@ public final class Session extends Trust
       case MarkReviews.Due _ -> Objects.requireNonNull(reading).review(signals, copy());
       case Request.Watch(var other) -> watches().add(self, other, client);
       case Request.Unwatch(var other) -> watches().remove(other);
-      case Watches.Changed changed -> watches().report(changed, client);
+      case Watches.News news -> watches().report(news, client);
       case Request.Signal signal -> {
         if (admitsMember(self, signal.tag(), signal.room())) {
           signals(self).send(signal);

@@ -1,33 +1,95 @@
 package dev.troupe.tidewire.chat.session;
 
 import dev.troupe.process.HeapShare;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the watches of all sessions on one node. Each takes a kilobyte, and one of the node's
- * subscriptions, and so does each user, which cannot run without. Sessions that ask at the same
- * moment may pass the bound by one each.
+ * subscriptions, and so does each user, which cannot run without. Thread-safe.
+ *
+ * <p>Once all are taken, a new one takes the place of the newest of the user who has the most. So a
+ * user is refused only if nobody has two more, and loses one only while nobody has more.
  */
 public final class WatchBudget {
   /** Half of those subscriptions, and so an eighth of the heap. */
   static final int IN_ALL = Math.clamp(HeapShare.SUBSCRIPTIONS.bytes() / 256 / 2, 0, 1 << 30);
 
-  /** The rest is for each session's first watches, so that greedy ones leave some for others. */
-  static final int FOR_ANY = IN_ALL / 5 * 4;
-
-  static final int FIRST_WATCHES = 10;
-
-  private final AtomicInteger used = new AtomicInteger();
-
-  /** Whether a session that has so many watches may have another. */
-  boolean hasRoom(int held) {
-    return used.get() < (held < FIRST_WATCHES ? IN_ALL : FOR_ANY);
+  /** What holds the place of one watch. */
+  interface Holder {
+    /** Any thread may call it, and it must end the watch's subscription. */
+    void onDisplaced();
   }
 
-  /** Counts one watch until it has ended, which it does even if its session is killed. */
-  void countUntil(CompletableFuture<?> ended) {
-    used.incrementAndGet();
-    var _ = ended.whenComplete((_, _) -> used.decrementAndGet());
+  private record Share(String user, SequencedSet<Holder> watches) {}
+
+  private final Map<String, Share> byUser = new HashMap<>();
+  private final NavigableSet<Share> bySize =
+      new TreeSet<>(
+          Comparator.<Share>comparingInt(it -> it.watches().size()).thenComparing(Share::user));
+  private int used;
+
+  /** Whether {@link #take} would succeed now. */
+  synchronized boolean hasRoomFor(String user) {
+    return used < IN_ALL || bySize.last().watches().size() >= sizeOf(byUser.get(user)) + 2;
+  }
+
+  /**
+   * Returns whether the user's watch has got a place, which it keeps until {@link #release}.
+   *
+   * @param renewed gives up its place for it, if it still has one
+   */
+  boolean take(String user, Holder watch, @Nullable Holder renewed) {
+    Holder displaced = null;
+    synchronized (this) {
+      if (renewed != null) {
+        release(user, renewed);
+      }
+      if (!hasRoomFor(user)) {
+        return false;
+      }
+      if (used >= IN_ALL) {
+        displaced = bySize.last().watches().getLast();
+        release(bySize.last().user(), displaced);
+      }
+      add(user, watch);
+    }
+    if (displaced != null) {
+      displaced.onDisplaced();
+    }
+    return true;
+  }
+
+  synchronized void release(String user, Holder watch) {
+    if (!(byUser.get(user) instanceof Share share) || !share.watches().contains(watch)) {
+      return;
+    }
+    bySize.remove(share);
+    share.watches().remove(watch);
+    used--;
+    if (share.watches().isEmpty()) {
+      byUser.remove(user);
+    } else {
+      bySize.add(share);
+    }
+  }
+
+  private void add(String user, Holder watch) {
+    Share share =
+        byUser.computeIfAbsent(user, _ -> new Share(user, LinkedHashSet.newLinkedHashSet(1)));
+    bySize.remove(share);
+    share.watches().add(watch);
+    bySize.add(share);
+    used++;
+  }
+
+  private static int sizeOf(@Nullable Share share) {
+    return share == null ? 0 : share.watches().size();
   }
 }

@@ -4,7 +4,6 @@ import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.tidewire.chat.Chat;
@@ -15,7 +14,6 @@ import dev.troupe.tidewire.chat.Person;
 import dev.troupe.tidewire.chat.Request;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -47,29 +45,32 @@ class WatchBudgetTest {
 
   @Test
   void aGreedySessionLeavesOthersTheirFirstWatches() {
-    othersWatch(WatchBudget.FOR_ANY);
+    othersWatch(WatchBudget.IN_ALL - 10);
     var greedy = new Person(chat, "greedy");
-    for (int i = 0; i < WatchBudget.FIRST_WATCHES; i++) {
+    for (int i = 0; i < 10; i++) {
       assertThat(watch(greedy, "user " + i)).isInstanceOf(Online.class);
     }
 
     assertThat(watch(greedy, "bob")).isEqualTo(new WatchRefused("bob"));
     assertThat(watch(new Person(chat, "ada"), "bob")).isEqualTo(new Online("bob", 0));
+    assertThat(greedy.next(Notice.class)).isEqualTo(new WatchRefused("user 9"));
   }
 
   @Test
-  @KnownBug("W38")
-  void norDoesItKeepOthersFromAsManyAsItHas() {
-    othersWatch(WatchBudget.FOR_ANY - 100);
-    var greedy = new Person(chat, "greedy");
-    for (int i = 0; i < 100; i++) {
-      watch(greedy, "user " + i);
+  void norDoesAUserKeepOthersFromAsManyAsItHasOnAllItsDevices() {
+    othersWatch(WatchBudget.IN_ALL - 100);
+    for (int device = 0; device < 10; device++) {
+      var greedy = new Person(chat, "greedy");
+      for (int i = 0; i < 10; i++) {
+        assertThat(watch(greedy, "user " + i)).isInstanceOf(Online.class);
+      }
     }
     var ada = new Person(chat, "ada");
 
-    for (int i = 0; i < 2 * WatchBudget.FIRST_WATCHES; i++) {
+    for (int i = 0; i < 50; i++) {
       assertThat(watch(ada, "user " + i)).isInstanceOf(Online.class);
     }
+    assertThat(watch(ada, "bob")).isEqualTo(new WatchRefused("bob"));
   }
 
   @Test
@@ -112,9 +113,8 @@ class WatchBudgetTest {
   }
 
   private void othersWatch(int count) {
-    var never = new CompletableFuture<Void>();
     for (int i = 0; i < count; i++) {
-      chat.parts().watchBudget().countUntil(never);
+      assertThat(chat.parts().watchBudget().take("other " + i, () -> {}, null)).isTrue();
     }
   }
 
