@@ -6,6 +6,10 @@
 
 **Cause.** Each kind has one process on a node that calls the exporter, with no deadline.
 
-**Why it is open.** No fix has been tried. One is to give each call a deadline, and to refuse new posts only in the stuck topic.
+**Fix.** Each call runs in a process of its own (`ExportCalls`). After 30 s it is killed, if other topics wait, which interrupts its thread and ends a wait for a socket or a lock. Its batch is split into 32, so two hangs single out the topic at fault. That one rests for up to eight times as long as it hung. Each interruption doubles the next call's time, so a slow exporter still gets through.
 
-**Test.** `FailingExportTest#soDoesOneOnWhichTheExporterHangs` is marked.
+**Option that lost.** To go on beside the hanging call would hold up nobody. But an exporter is promised one call at a time, and one that shares a connection could then lose a batch in the other call's rollback. For the same reason, a call that ignores its interrupt is still waited for, as a handler that spins keeps its core.
+
+**Test.** `FailingExportTest#soDoesOneOnWhichTheExporterHangs` and the two after it.
+
+**Cost.** A process for each call. Other topics wait while a hanging one is tried, which soon is a ninth of the time. The first call that takes over 30 s beside waiting topics is repeated.

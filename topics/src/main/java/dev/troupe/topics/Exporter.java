@@ -6,9 +6,12 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Copies the messages of a kind of durable topic elsewhere; see {@link TopicKind#export}.
  *
- * <p>A call that has not returned for 30 s is reported by {@code bin/troupe status}. Messages cease
- * to be kept for the export a minute after the last node with an exporter has restarted without
- * one.
+ * <p>A call that has not returned for 30 s is reported by {@code bin/troupe status}. If other
+ * topics wait for it, it is interrupted as in a killed process, and counts as failed. That ends a
+ * wait for a socket too, and closes the socket. The next try has twice the time, and so has any
+ * call after a slow one. No call begins before the last has returned, so do not ignore the
+ * interrupt. Messages cease to be kept for the export a minute after the last node with an exporter
+ * has restarted without one.
  */
 @FunctionalInterface
 public interface Exporter<E> {

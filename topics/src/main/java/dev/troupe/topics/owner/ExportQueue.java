@@ -7,6 +7,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which topics go into an exporter's next batch. Not thread-safe.
@@ -23,10 +25,16 @@ final class ExportQueue<T> {
   private static final Duration FIRST_REST = Duration.ofMillis(100);
   private static final int MOST_DOUBLINGS = 6;
 
+  /** Each hang costs all topics half a minute, so two are enough to single out the one at fault. */
+  private static final int PARTS_AFTER_A_HANG = 32;
+
   /** Topics in turn. Its batches shrink by half at each failure, and double at each success. */
   private static final class Line<T> {
     final SequencedSet<T> topics = new LinkedHashSet<>();
     int most = MOST_TOPICS;
+
+    /** Its batches do not grow until it is empty, since one of its topics hangs. */
+    boolean isWary;
   }
 
   private final Line<T> due = new Line<>();
@@ -50,6 +58,11 @@ final class ExportQueue<T> {
     stuck.remove(topic);
   }
 
+  boolean hasAnyBut(@Nullable T topic) {
+    return Stream.of(due, doubted, rested)
+        .anyMatch(line -> line.topics.size() > (line.topics.contains(topic) ? 1 : 0));
+  }
+
   /** The next batch, which is empty if nothing is to be done. */
   List<T> take(int atMost) {
     Line<T> others = doubted.topics.isEmpty() ? due : doubted;
@@ -70,13 +83,15 @@ final class ExportQueue<T> {
 
   /** The last batch has been exported. */
   void onSuccess() {
-    last.most = Math.min(2 * last.most, MOST_TOPICS);
+    last.isWary &= !last.topics.isEmpty();
+    last.most = last.isWary ? last.most : Math.min(2 * last.most, MOST_TOPICS);
   }
 
   /** The last batch has failed, and had these topics, which are several. */
-  void onFailure(List<T> topics) {
+  void onFailure(List<T> topics, boolean hasHung) {
     Line<T> line = last == rested ? rested : doubted;
-    line.most = topics.size() / 2;
+    line.most = Math.max(1, topics.size() / (hasHung ? PARTS_AFTER_A_HANG : 2));
+    line.isWary |= hasHung;
     for (T topic : topics.reversed()) {
       due.topics.remove(topic);
       line.topics.addFirst(topic);

@@ -50,8 +50,8 @@ final class Exports {
   /** A topic that has failed for less is not worth telling. */
   private static final Duration TOLD_AFTER = Duration.ofSeconds(5);
 
-  /** A call that has not returned in this time is told too. */
-  private static final Duration LONGEST_CALL = Duration.ofSeconds(30);
+  /** A topic on which the exporter keeps hanging rests for so many times as long as that took. */
+  private static final int MOST_RESTS = 8;
 
   private static final String FAILS = "the exporter fails";
   private static final String HANGS = "the exporter does not return";
@@ -80,8 +80,10 @@ final class Exports {
    * fault are exported.
    *
    * @param through it is cleared once it is exported through this offset
+   * @param hangs how many calls for it alone have been interrupted
    */
-  private record Trouble(Position next, String cause, long since, long through, int mostMessages) {}
+  private record Trouble(
+      Position next, String cause, long since, long through, int mostMessages, int hangs) {}
 
   private record Call(List<Share> shares, long since) {}
 
@@ -150,7 +152,8 @@ final class Exports {
                         it.getValue().cause(),
                         now - it.getValue().since()));
     Stream<StuckExport> hanging =
-        call instanceof Call(var shares, long since) && now - since >= LONGEST_CALL.toNanos()
+        call instanceof Call(var shares, long since)
+                && now - since >= ExportCalls.LEAST_PATIENCE.toNanos()
             ? shares.stream()
                 .filter(it -> !troubles.containsKey(it.topic()))
                 .map(it -> stuck(it.topic(), it.after(it.span().after()), HANGS, now - since))
@@ -187,7 +190,8 @@ final class Exports {
   private void onProgress(OwnedTopic topic, Position next) {
     if (troubles.get(topic) instanceof Trouble it && next.offset() <= it.through()) {
       int more = (int) Math.min(2L * it.mostMessages(), it.through() - next.offset() + 1);
-      troubles.put(topic, new Trouble(next, it.cause(), it.since(), it.through(), more));
+      troubles.put(
+          topic, new Trouble(next, it.cause(), it.since(), it.through(), more, it.hangs()));
       lock.run(() -> queue.retry(topic));
     } else {
       troubles.remove(topic);
@@ -198,10 +202,14 @@ final class Exports {
   /** The topic has failed by itself, with so many messages from {@code next} on. */
   private void onStuck(
       OwnedTopic topic, Position next, int messages, String cause, @Nullable Throwable failure) {
-    long since = troubles.get(topic) instanceof Trouble earlier ? earlier.since() : now();
+    Duration hung = failure instanceof ExportCalls.Overdue it ? it.took : Duration.ZERO;
+    long since =
+        troubles.get(topic) instanceof Trouble earlier ? earlier.since() : now() - hung.toNanos();
     long through = next.offset() + messages - 1;
-    troubles.put(topic, new Trouble(next, cause, since, through, Math.max(1, messages / 2)));
-    if (messages > 1) {
+    int fewer = hung.isZero() ? Math.max(1, messages / 2) : 1;
+    int hangs = hangsOf(topic) + (hung.isZero() ? 0 : 1);
+    troubles.put(topic, new Trouble(next, cause, since, through, fewer, hangs));
+    if (messages > 1 && hung.isZero()) {
       lock.run(() -> queue.retry(topic));
       return;
     }
@@ -213,9 +221,14 @@ final class Exports {
           cause,
           failure);
     }
-    Duration rest = lock.get(() -> queue.onStuck(topic));
+    Duration rest =
+        lock.get(() -> queue.onStuck(topic)).plus(hung.multipliedBy(Math.min(hangs, MOST_RESTS)));
     Runnable retry = () -> changeAndWake(() -> queue.onRested(topic));
     parts.engine().clock().after(rest.toNanos(), () -> parts.engine().execute(retry));
+  }
+
+  private int hangsOf(OwnedTopic topic) {
+    return troubles.get(topic) instanceof Trouble it ? it.hangs() : 0;
   }
 
   /** Its lease was not valid, and may be again. */
@@ -238,6 +251,7 @@ final class Exports {
   private final class Pump implements Behavior<Order> {
     private final Class<?> type;
     private final Exporter<Object> exporter;
+    private final ExportCalls calls = new ExportCalls(parts.engine());
 
     /** A read brings one message at least, so fewer topics fit while those are large. */
     private int mostTopics = ExportQueue.MOST_TOPICS;
@@ -285,16 +299,19 @@ final class Exports {
     }
 
     private void repeat(Repeat repeat) {
-      try {
-        if (!repeat.done().isDone()) {
-          List<Event<Object>> events = repeat.originals().current(repeat.events());
-          if (!events.isEmpty()) {
-            exporter.exportAgain(events, repeat.originals());
-          }
-        }
-        repeat.done().complete(true);
-      } catch (Throwable failure) {
+      ExportCalls.Work work =
+          () -> {
+            List<Event<Object>> events =
+                repeat.done().isDone() ? List.of() : repeat.originals().current(repeat.events());
+            if (!events.isEmpty()) {
+              exporter.exportAgain(events, repeat.originals());
+            }
+          };
+      if (calls.make(work, 0, () -> lock.get(() -> queue.hasAnyBut(null)))
+          instanceof Throwable failure) {
         repeat.done().completeExceptionally(failure);
+      } else {
+        repeat.done().complete(true);
       }
     }
 
@@ -353,11 +370,13 @@ final class Exports {
           onProgress(share.topic(), share.after(through));
         }
       } else if (handed.size() > 1) {
-        lock.run(() -> queue.onFailure(handed.stream().map(Share::topic).toList()));
+        List<OwnedTopic> topics = handed.stream().map(Share::topic).toList();
+        lock.run(() -> queue.onFailure(topics, failure instanceof ExportCalls.Overdue));
       } else {
         Share share = handed.getFirst();
         int messages = Math.max(1, share.slice().messages().size());
-        onStuck(share.topic(), share.after(share.slice().after()), messages, FAILS, failure);
+        String cause = failure instanceof ExportCalls.Overdue ? HANGS : FAILS;
+        onStuck(share.topic(), share.after(share.slice().after()), messages, cause, failure);
       }
       return failure == null || handed.size() > 1;
     }
@@ -366,23 +385,26 @@ final class Exports {
     private @Nullable Throwable hand(
         List<Event<Object>> events, List<Share> shares, Originals<Object> originals) {
       call = new Call(shares, now());
-      try {
-        List<Event<Object>> current = originals.current(events); // It has waited for other reads.
-        if (!current.isEmpty()) {
-          exporter.export(current, originals);
-        }
-        return null;
-      } catch (Throwable failure) {
-        if (events.size() > 1 && batchWarnings.admits(now())) {
-          LOG.warn(
-              "The exporter of '{}' has failed, and will get its batch again in parts",
-              kind,
-              failure);
-        }
-        return failure;
-      } finally {
-        call = null;
+      OwnedTopic first = shares.getFirst().topic();
+      Throwable failure =
+          calls.make(
+              () -> {
+                // It has waited for other reads.
+                List<Event<Object>> current = originals.current(events);
+                if (!current.isEmpty()) {
+                  exporter.export(current, originals);
+                }
+              },
+              shares.size() == 1 ? hangsOf(first) : 0,
+              () -> shares.size() > 1 || lock.get(() -> queue.hasAnyBut(first)));
+      call = null;
+      if (failure != null && events.size() > 1 && batchWarnings.admits(now())) {
+        LOG.warn(
+            "The exporter of '{}' has failed, and will get its batch again in parts",
+            kind,
+            failure);
       }
+      return failure;
     }
 
     /** Returns the part of the share that it has got through. */

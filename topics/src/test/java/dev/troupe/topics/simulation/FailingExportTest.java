@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.topics.Durability;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
@@ -13,8 +12,12 @@ import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Topics;
 import dev.troupe.topics.owner.StuckExport;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -53,8 +56,8 @@ class FailingExportTest {
     }
   }
 
+  /** T2605. */
   @Test
-  @KnownBug("T2605")
   void soDoesOneOnWhichTheExporterHangs() {
     restart(Durability.DEFAULT, false);
     for (int node = 0; node < kinds.size(); node++) {
@@ -75,6 +78,32 @@ class FailingExportTest {
     cluster.simulation().runFor(ofMinutes(2));
 
     assertThat(IntStream.range(1, ROOMS).mapToObj(this::archived)).containsOnly("b");
+  }
+
+  @Test
+  void theTopicsThatShareABatchWithOneThatHangsGetOnAndSoDoesThatInTheEnd() {
+    restart(Durability.DEFAULT, false);
+    IntStream.range(0, ROOMS).forEach(room -> publish(room, "a"));
+    var hangs = new AtomicBoolean(true);
+    exportAfter(topics -> hangs.get() && topics.contains("0") ? ofMinutes(60) : Duration.ZERO);
+    cluster.simulation().runFor(ofMinutes(2));
+
+    assertThat(IntStream.range(1, ROOMS).mapToObj(this::archived)).containsOnly("a");
+    assertThat(stuck()).map(StuckExport::topic).containsExactly("rooms/0");
+    hangs.set(false);
+    IntStream.range(1, ROOMS).forEach(room -> publish(room, "b"));
+    cluster.simulation().runUntil(ofMinutes(5), () -> archived(0).equals("a"));
+  }
+
+  @Test
+  void anExporterThatIsOnlySlowGetsThroughWithOneCallAtATime() {
+    restart(Durability.DEFAULT, false);
+    IntStream.range(0, 9).forEach(room -> publish(room, "a"));
+    exportAfter(_ -> ofSeconds(45));
+
+    cluster.simulation().runUntil(ofMinutes(8), () -> archive.size() >= 9);
+
+    assertThat(IntStream.range(0, 9).mapToObj(this::archived)).containsOnly("a");
   }
 
   @Test
@@ -116,6 +145,27 @@ class FailingExportTest {
     cluster.simulation().runFor(ofSeconds(80));
     assertThat(cluster.await(kinds.getFirst().get("0").history(null, 99, null)).messages())
         .hasSizeLessThanOrEqualTo(isByAge ? 0 : 3);
+  }
+
+  private void exportAfter(Function<List<String>, Duration> delay) {
+    for (int node = 0; node < kinds.size(); node++) {
+      var processes = cluster.nodes.node(node).processes();
+      var calls = new AtomicInteger();
+      kinds
+          .get(node)
+          .export(
+              events -> {
+                try {
+                  if (calls.incrementAndGet() > 1) {
+                    archive.add("0 OVERLAP");
+                  }
+                  processes.sleep(delay.apply(events.stream().map(Event::topic).toList()));
+                  export(events);
+                } finally {
+                  calls.decrementAndGet();
+                }
+              });
+    }
   }
 
   private void export(List<Event<String>> events) throws IOException {
