@@ -383,7 +383,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [W45](W45-a-stalled-client-holds-up-its-users-move.md). A client that has stopped reading holds up its user's move, and so its other clients
 - [W46](W46-a-token-is-made-for-another-user.md). `bin/tidewire token` makes a token for another user than the one named
 - [W47](W47-the-demo-page-shuffles-posts.md). In an outage the demo page shuffles its user's posts
-- [W38](W38-watches-use-up-a-nodes-subscriptions.md). Watches use up a node's subscriptions, and other sessions and users crash (*open*)
+- [W38](W38-watches-use-up-a-nodes-subscriptions.md). Watches use up a node's subscriptions, and other sessions and users crash
 - [W48](W48-tokens-are-misread.md). Two users sign in as one, and a token for another audience is accepted
 - [W49](W49-an-expired-token-goes-on-posting.md). A connection goes on posting after its token has expired
 - [W50](W50-a-posts-unknown-field-is-dropped.md). A post is accepted without its unknown field
@@ -759,7 +759,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [D1940](D1940-an-erased-text-stays-where-its-run-was-cut.md). An erased text stays where its run was before it was cut
 - [D2000](D2000-commits-wait-again-and-again-for-a-silent-zone.md). Commits wait again and again for a silent zone
 - [D2030](D2030-a-changed-bit-sets-a-whole-store-aside.md). A changed bit sets a whole store aside
-- [D2031](D2031-stored-keys-outgrow-the-heap.md). A busy node's stored keys outgrow their share of the heap (*open*)
+- [D2031](D2031-stored-keys-outgrow-the-heap.md). A busy node's stored keys outgrow their share of the heap
 - [D2032](D2032-a-late-write-hides-a-later-gap.md). A repair that is written late hides a later gap
 - [D2430](D2430-a-save-leaves-without-its-message.md). Beside an edit, a save is committed without its message
 - [T2431](T2431-lists-beside-edits-end-a-node.md). Lists of rooms with edits end a node, or never come
@@ -843,7 +843,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [W2591](W2591-the-demo-shows-a-quiet-room-as-lost.md). The demo shows a quiet room as lost
 - [W2593](W2593-a-retried-edit-is-checked-again.md). A retried edit is checked again, and can be refused although it stands
 - [W2592](W2592-a-late-archive-misses-kept-posts.md). An archive that is added after push misses the kept posts
-- [T2597](T2597-one-room-takes-all-keys.md). One room's keys stop the other rooms of its node (*open*)
+- [T2597](T2597-one-room-takes-all-keys.md). One room's keys stop the other rooms of its node
 - [W2760](W2760-a-notice-of-a-mark-is-lost-with-its-node.md). A notice of a read mark is lost with its node
 - [W2598](W2598-presence-is-late-in-a-crowd.md). Presence is late in a crowd
 - [L2600](L2600-a-node-stays-behind-after-a-surge.md). A node never catches up after a surge
@@ -851,7 +851,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [W2604](W2604-a-slow-check-stalls-a-moving-room.md). One author's slow check stalls a room while it moves
 - [W2700](W2700-a-slow-node-refuses-all-its-posts.md). A slow node refuses nearly all its posts, and gains nothing by it
 - [W2701](W2701-gathered-frames-wait-for-a-late-loop.md). Frames wait for a late event loop, and no deadline sees them
-- [T2605](T2605-a-hanging-export-holds-up-its-node.md). An export that hangs holds up all topics of its node (*open*)
+- [T2605](T2605-a-hanging-export-holds-up-its-node.md). An export that hangs holds up all topics of its node
 - [D2607](D2607-a-pod-stays-pending-while-a-zone-is-down.md). A pod stays `Pending` while a zone is down
 - [L2608](L2608-runs-that-were-never-traced.md). Runs that failed and were never traced (*open*)
 - [L2609](L2609-a-new-cluster-stalls-on-few-cores.md). A new cluster on few cores makes no progress at first (*open*)

@@ -6,6 +6,10 @@
 
 **Cause.** One topic may take three quarters of `KeyBudget`, and then no table of over 4 KiB may grow. Keys stay for 135 s.
 
-**Why it is open.** No fix has been tried. One is to refuse the largest tables first.
+**Fix.** A table may grow only to three times the room that it leaves. So the largest is refused first, and a third of its size is then still free for the others. The last eighth stays with the quiet topics.
 
-**Test.** `OpenBugsTest#oneRoomsKeysRefuseNoOtherRoomsPosts` is marked. It runs the case `open/one-room-takes-all-keys` on real nodes.
+**Option that lost.** A durable topic could forget its recent keys early, and find them among the stored ones. That would never refuse, but topics in memory would still need this rule.
+
+**Test.** `TopicLogTest#aFloodOfKeysLeavesOtherTopicsRoomForThousands`. The case `keys/one-room-takes-all-keys` shows it on real nodes.
+
+**Cost.** One topic gets at most 66% of the budget, where it got 75%.

@@ -5,10 +5,13 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * The heap that the keys of a node's topics may take. Keys that a move hands over count, but are
  * taken in any case. Those read back from disk have a budget of their own. Thread-safe.
+ *
+ * <p>A table may grow only to three times the room that it leaves, so the largest is refused first,
+ * and the others still have room then. The last eighth is kept for the quiet topics.
  */
 public final class KeyBudget {
-  /** About a hundred keys. */
-  private static final int SMALL_TABLE_BYTES = 4 << 10;
+  /** About two hundred keys. */
+  private static final int SMALL_TABLE_BYTES = 6 << 10;
 
   private final long most;
   private final AtomicLong used = new AtomicLong();
@@ -24,17 +27,18 @@ public final class KeyBudget {
 
   /** Whether a table may grow by half. */
   boolean letsGrow(int tableBytes) {
-    return used.get() + tableBytes / 2 < limitFor(tableBytes);
+    return allows(used.get() + tableBytes / 2, tableBytes + tableBytes / 2);
   }
 
   /** Counts so many more bytes, if they fit. Their table then has {@code tableBytes}. */
   boolean tryTake(long bytes, long tableBytes) {
-    long highest = limitFor(tableBytes) - bytes;
-    return used.getAndUpdate(it -> it <= highest ? it + bytes : it) <= highest;
+    long before = used.getAndUpdate(it -> allows(it + bytes, tableBytes) ? it + bytes : it);
+    return allows(before + bytes, tableBytes);
   }
 
-  /** The last quarter is kept for the quiet topics. */
-  private long limitFor(long tableBytes) {
-    return tableBytes <= SMALL_TABLE_BYTES ? most : most / 4 * 3;
+  private boolean allows(long inAll, long tableBytes) {
+    return tableBytes <= SMALL_TABLE_BYTES
+        ? inAll < most
+        : tableBytes <= 3 * (most / 8 * 7 - inAll);
   }
 }

@@ -1,6 +1,7 @@
 package dev.troupe.topics.log;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -17,6 +18,7 @@ public final class OlderKeys {
     final long[] cells;
     int size;
     long highest;
+    boolean isSealed;
 
     Table(int count) {
       cells = new long[2 * count];
@@ -34,6 +36,51 @@ public final class OlderKeys {
         cell = (cell + 2) & mask;
       }
       return cell;
+    }
+
+    boolean isFull() {
+      return isSealed || size >= count() / 4 * 3;
+    }
+
+    KeyCursor cursor() {
+      var hashes = new long[size];
+      int found = 0;
+      for (int cell = 0; cell < cells.length; cell += 2) {
+        if (cells[cell] != 0) {
+          hashes[found++] = cells[cell];
+        }
+      }
+      int end = found;
+      Arrays.sort(hashes, 0, end);
+      return new KeyCursor() {
+        private int next;
+
+        @Override
+        boolean advance() {
+          if (next == end) {
+            return false;
+          }
+          hash = hashes[next++];
+          offset = cells[cellOf(hash) + 1];
+          return true;
+        }
+      };
+    }
+  }
+
+  /** Tables that change no more, so any thread may read them. */
+  public static final class Sealed {
+    private final List<Table> tables = new ArrayList<>();
+    private int size;
+
+    private Sealed() {}
+
+    public int size() {
+      return size;
+    }
+
+    public List<KeyCursor> cursors() {
+      return tables.stream().map(Table::cursor).toList();
     }
   }
 
@@ -55,7 +102,7 @@ public final class OlderKeys {
     if (hash == KeyHash.NO_KEY) {
       return;
     }
-    if (tables.isEmpty() || tables.getLast().size >= tables.getLast().count() / 4 * 3) {
+    if (tables.isEmpty() || tables.getLast().isFull()) {
       long wanted = Math.clamp(bytes / CELL_BYTES / 2, FEWEST_CELLS, MOST_CELLS);
       tables.add(new Table(Integer.highestOneBit((int) wanted)));
       bytes += (long) tables.getLast().count() * CELL_BYTES;
@@ -77,6 +124,28 @@ public final class OlderKeys {
       }
     }
     return 0;
+  }
+
+  /** Seals the oldest tables, until those have enough keys. It goes on finding them. */
+  public Sealed sealOldest(int enough) {
+    var sealed = new Sealed();
+    for (Table table : tables) {
+      if (sealed.size < enough) {
+        table.isSealed = true;
+        sealed.tables.add(table);
+        sealed.size += table.size;
+      }
+    }
+    return sealed;
+  }
+
+  /** Frees tables whose keys are now kept elsewhere. */
+  public void remove(Sealed sealed) {
+    for (Table table : sealed.tables) {
+      if (tables.remove(table)) {
+        bytes -= (long) table.count() * CELL_BYTES;
+      }
+    }
   }
 
   /** Frees the tables that have no offset above this one. */

@@ -1,14 +1,22 @@
 package dev.troupe.topics.owner;
 
 import dev.troupe.log.runtime.Records;
+import dev.troupe.topics.log.FiledKeys;
+import dev.troupe.topics.log.KeyCursor;
+import dev.troupe.topics.log.KeyFile;
 import dev.troupe.topics.log.OlderKeys;
-import dev.troupe.topics.wire.TopicName;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of all messages that a durable topic has on disk. The log has each beside its message,
- * so this costs no write. It is read once a request needs it, and may be dropped at any time.
+ * so this costs no write. It is read once a request needs it, and may be dropped at any time. What
+ * the heap has no room for goes into the node's {@link KeyFile}, which is never used under a lock.
  * Thread-safe.
  *
  * <p>Invariant: once it is whole, it has the key of each acknowledged message above {@link
@@ -28,12 +36,12 @@ final class StoredKeys {
     /** No message above this offset has it. Those up to there are gone. */
     record Absent(long above) implements Answer {}
 
-    /** It has yet to read them all. */
+    /** It has yet to read them all, or to search those that it has filed. */
     record NotYet() implements Answer {}
-
-    /** They do not fit into the node's budget. */
-    record TooMany() implements Answer {}
   }
+
+  /** A search of the filed keys. Its offset holds only while they are the same. */
+  private record Search(long hash, List<FiledKeys> among, long offset) {}
 
   /** Other reads wait on the replica while it reads a page. */
   private static final int PAGE_BYTES = 128 << 10;
@@ -41,35 +49,51 @@ final class StoredKeys {
   /** The entity waits only so long after a reading has begun, since its other requests wait too. */
   private static final long PATIENCE = Duration.ofMillis(500).toNanos();
 
-  /** By then enough of an oversized topic may have expired. */
-  private static final long TOO_MANY_FOR = Duration.ofMinutes(10).toNanos();
+  /** About what a page brings. */
+  private static final int KEYS_A_PAGE = PAGE_BYTES / 16;
+
+  /** Searches wait while so many are filed in one piece, and read one page for each such piece. */
+  private static final int MOST_FILED_AT_ONCE = 1 << 20;
 
   /** To learn what has expired takes a read, which a smaller index is not worth. */
   private static final long SHEDS_FROM_BYTES = 8 << 10;
+
+  /** So much would not fill a page of the file. */
+  private static final long FEW_BYTES = 4 << 10;
 
   private enum Stage {
     PAUSED,
     READING,
     WHOLE,
-    DROPPED,
-    OVERSIZED
+    DROPPED
   }
 
-  private final TopicName topic;
   private final Pages pages;
   private final StoredKeysPool shared;
   private final long head;
   private final OlderKeys keys = new OlderKeys();
   private Stage stage = Stage.PAUSED;
-  private long stageBeganAt;
-  private CompletableFuture<Boolean> reading = new CompletableFuture<>();
+
+  /** Oldest first, and mostly largest first. Only the file's tasks replace or free them. */
+  private List<FiledKeys> filed = List.of();
+
+  private @Nullable Search lastSearch;
+
+  /** The last reading or search, and whether it has succeeded. */
+  private CompletableFuture<Boolean> reading = CompletableFuture.completedFuture(false);
+
+  private long readingBeganAt;
+
+  /** Whether the last answer was {@link Answer.NotYet}. */
+  private boolean isAwaited;
+
+  private long expiredThrough;
   private long readThrough;
   private long goneThrough;
   private long countedBytes;
   private volatile long usedAt;
 
-  StoredKeys(TopicName topic, Pages pages, StoredKeysPool shared, long head) {
-    this.topic = topic;
+  StoredKeys(Pages pages, StoredKeysPool shared, long head) {
     this.pages = pages;
     this.shared = shared;
     this.head = head;
@@ -89,36 +113,34 @@ final class StoredKeys {
 
   /** Whether a new one must take its place. */
   synchronized boolean isSpent() {
-    return stage == Stage.DROPPED
-        || (stage == Stage.OVERSIZED && shared.now() - stageBeganAt > TOO_MANY_FOR);
+    return stage == Stage.DROPPED;
   }
 
-  /** Begins to read, or goes on after a failed read. */
+  /** Begins to read or to search, or goes on after a failed read. */
   synchronized Answer find(long hash) {
     usedAt = shared.now();
     if (stage == Stage.PAUSED) {
-      enter(Stage.READING);
-      reading = new CompletableFuture<>();
+      stage = Stage.READING;
+      beginReading();
       readOn();
     }
     long offset = keys.find(hash);
-    if (offset != 0) {
-      return new Answer.Found(offset);
-    }
-    return switch (stage) {
-      case WHOLE -> new Answer.Absent(Math.max(goneThrough, keys.droppedThrough()));
-      case OVERSIZED -> new Answer.TooMany();
-      case PAUSED, READING, DROPPED -> new Answer.NotYet();
-    };
+    Answer answer =
+        offset != 0
+            ? new Answer.Found(offset)
+            : stage == Stage.WHOLE ? findFiled(hash) : new Answer.NotYet();
+    isAwaited = answer instanceof Answer.NotYet;
+    return answer;
   }
 
-  /** It may block briefly. Returns whether a reading has just come to its end. */
+  /** It may block briefly. Returns whether what the last answer lacked has come meanwhile. */
   boolean awaitReading() {
     CompletableFuture<Boolean> awaited;
     long patience;
     synchronized (this) {
       awaited = reading;
-      patience = stageBeganAt + PATIENCE - shared.now();
+      patience = isAwaited ? readingBeganAt + PATIENCE - shared.now() : 0;
+      isAwaited = false;
     }
     return patience > 0 && shared.await(awaited, patience);
   }
@@ -126,17 +148,144 @@ final class StoredKeys {
   /** The topic has forgotten a key. Whenever the index grows, it sheds what has expired. */
   synchronized void add(long hash, long offset) {
     if (isKept() && offset > head) {
+      long before = keys.bytes();
       keys.add(hash, offset);
-      if (count() && stage == Stage.WHOLE && countedBytes >= SHEDS_FROM_BYTES) {
-        shared.inTurn(() -> pages.between(0, offset, 1).thenAccept(this::onOldest));
+      if (keys.bytes() > before) {
+        count();
+        if (stage == Stage.WHOLE && (countedBytes >= SHEDS_FROM_BYTES || !filed.isEmpty())) {
+          shared.inTurn(1, () -> pages.between(0, offset, 1).thenAccept(this::onOldest));
+        }
       }
     }
   }
 
   synchronized void drop() {
     if (isKept()) {
-      end(Stage.DROPPED);
+      enter(Stage.DROPPED);
+      keys.dropThrough(Long.MAX_VALUE);
+      count();
+      shedFiled();
     }
+  }
+
+  /**
+   * Moves keys from the heap into the file, in a task of that. Returns whether it has more to move.
+   * A few keys are dropped instead, since one read brings them back.
+   */
+  boolean file(KeyFile file) throws IOException {
+    OlderKeys.Sealed sealed;
+    List<FiledKeys> earlier;
+    long expired;
+    synchronized (this) {
+      if (filed.isEmpty() && stage != Stage.READING && keys.bytes() <= FEW_BYTES) {
+        drop();
+      }
+      sealed = keys.sealOldest(MOST_FILED_AT_ONCE);
+      earlier = filed;
+      expired = expiredThrough;
+    }
+    if (sealed.size() == 0) {
+      return false;
+    }
+    List<FiledKeys> merged = newestToMergeWith(earlier, sealed.size());
+    List<KeyCursor> sources = new ArrayList<>(sealed.cursors());
+    merged.forEach(it -> sources.add(it.cursor(file)));
+    FiledKeys written;
+    try {
+      written = FiledKeys.merge(sources, expired, file);
+    } catch (KeyFile.DamageException damage) {
+      onDamage(damage);
+      return false;
+    }
+    synchronized (this) {
+      Stream<FiledKeys> kept = earlier.stream().limit(earlier.size() - merged.size());
+      filed = Stream.concat(kept, Stream.of(written)).toList();
+      goneThrough = Math.max(goneThrough, expired);
+      keys.remove(sealed);
+      count();
+      shedFiled();
+    }
+    merged.forEach(it -> it.free(file));
+    return sealed.size() >= MOST_FILED_AT_ONCE;
+  }
+
+  /** Each piece so stays over twice as large as the next, and a key is written only a few times. */
+  private static List<FiledKeys> newestToMergeWith(List<FiledKeys> all, int fresh) {
+    int from = all.size();
+    for (long size = fresh; from > 0; size += all.get(--from).size()) {
+      int next = all.get(from - 1).size();
+      if (next > 2 * size || next + size > MOST_FILED_AT_ONCE) {
+        break;
+      }
+    }
+    return all.subList(from, all.size());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each change makes a new list.
+  private Answer findFiled(long hash) {
+    if (!filed.isEmpty()) {
+      if (!(lastSearch instanceof Search it && it.hash() == hash && it.among() == filed)) {
+        if (reading.isDone()) {
+          beginReading();
+          shared.onFile(file -> search(hash, file));
+        }
+        return new Answer.NotYet();
+      }
+      if (it.offset() != 0) {
+        return new Answer.Found(it.offset());
+      }
+    }
+    return new Answer.Absent(Math.max(goneThrough, keys.droppedThrough()));
+  }
+
+  private void search(long hash, KeyFile file) {
+    List<FiledKeys> among;
+    synchronized (this) {
+      among = filed;
+    }
+    try {
+      long offset = 0;
+      for (int i = among.size() - 1; i >= 0 && offset == 0; i--) {
+        offset = among.get(i).find(hash, file);
+      }
+      synchronized (this) {
+        lastSearch = new Search(hash, among, offset);
+        reading.complete(true);
+      }
+    } catch (KeyFile.DamageException damage) {
+      onDamage(damage);
+    }
+  }
+
+  private void onDamage(KeyFile.DamageException damage) {
+    shared.warn(damage);
+    drop();
+  }
+
+  private void shedFiled() {
+    if (filed.stream().anyMatch(this::isNeedless)) {
+      shared.onFile(this::shed);
+    }
+  }
+
+  private void shed(KeyFile file) {
+    List<FiledKeys> needless;
+    synchronized (this) {
+      needless = filed.stream().filter(this::isNeedless).toList();
+      filed = filed.stream().filter(it -> !isNeedless(it)).toList();
+      needless.forEach(it -> goneThrough = Math.max(goneThrough, it.highest()));
+      count();
+    }
+    needless.forEach(it -> it.free(file));
+  }
+
+  private boolean isNeedless(FiledKeys some) {
+    return !isKept() || some.highest() <= expiredThrough;
+  }
+
+  private void beginReading() {
+    reading = new CompletableFuture<>();
+    readingBeganAt = shared.now();
   }
 
   private void readOn() {
@@ -145,6 +294,7 @@ final class StoredKeys {
       enter(Stage.WHOLE);
     } else {
       shared.inTurn(
+          (int) Math.min(head - after, KEYS_A_PAGE),
           () ->
               pages
                   .between(after, head, PAGE_BYTES)
@@ -163,7 +313,7 @@ final class StoredKeys {
       goneThrough = page.after() > readThrough ? page.after() : goneThrough;
       readThrough = page.last();
       page.all().forEach(record -> keys.add(record.key(), record.offset()));
-      var _ = count();
+      count();
       if (isKept()) {
         readOn();
       }
@@ -179,38 +329,31 @@ final class StoredKeys {
   }
 
   private synchronized void onOldest(Records first) {
+    expiredThrough = Math.max(expiredThrough, first.after());
     keys.dropThrough(first.after());
-    var _ = count();
+    count();
+    shedFiled();
   }
 
-  /** Returns whether it has grown. */
-  private boolean count() {
-    long more = keys.bytes() - countedBytes;
-    if (more != 0) {
-      countedBytes += more;
-      shared.onResized(this, more, countedBytes);
-      if (more > 0 && !shared.admits(topic, countedBytes)) {
-        end(Stage.OVERSIZED);
-      }
+  private void count() {
+    long bytes = keys.bytes();
+    for (FiledKeys some : isKept() ? filed : List.<FiledKeys>of()) {
+      bytes += some.bytes();
     }
-    return more > 0;
+    if (bytes != countedBytes) {
+      long more = bytes - countedBytes;
+      countedBytes = bytes;
+      shared.onResized(this, more, bytes);
+    }
   }
 
-  private void end(Stage last) {
-    enter(last);
-    keys.dropThrough(Long.MAX_VALUE);
-    var _ = count();
-  }
-
+  /** Any stage but {@link Stage#READING}. */
   private void enter(Stage next) {
     stage = next;
-    stageBeganAt = shared.now();
-    if (next != Stage.READING) {
-      reading.complete(next == Stage.WHOLE || next == Stage.OVERSIZED);
-    }
+    reading.complete(next == Stage.WHOLE);
   }
 
   private boolean isKept() {
-    return stage != Stage.DROPPED && stage != Stage.OVERSIZED;
+    return stage != Stage.DROPPED;
   }
 }

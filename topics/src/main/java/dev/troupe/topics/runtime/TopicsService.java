@@ -28,6 +28,7 @@ import dev.troupe.topics.Revision;
 import dev.troupe.topics.Topics;
 import dev.troupe.topics.admission.NodeAdmission;
 import dev.troupe.topics.admission.OwnerAdmission;
+import dev.troupe.topics.log.KeyFile;
 import dev.troupe.topics.log.LogStore;
 import dev.troupe.topics.owner.OwnedKind;
 import dev.troupe.topics.owner.OwnedTopic;
@@ -43,6 +44,7 @@ import dev.troupe.topics.submit.Limit;
 import dev.troupe.topics.submit.Submissions;
 import dev.troupe.topics.time.TopicTiming;
 import dev.troupe.topics.wire.TopicLinks;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -52,6 +54,9 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -158,6 +163,28 @@ public final class TopicsService implements PubSub, AutoCloseable {
   /** Has messages dated by most members' clocks, and not by this node's alone. */
   public void dateBy(LogService agreeing) {
     dates = agreeing::millisAt;
+  }
+
+  /**
+   * Keeps the older retry keys that the heap has no room for in this file, until the result is
+   * closed.
+   */
+  public AutoCloseable spillKeysInto(Path path, String threadName) {
+    var thread =
+        new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(), // Each index has a search and a shedding here at most.
+            Thread.ofPlatform().name(threadName).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    var file = new KeyFile(path, thread);
+    parts.storedKeys().spillInto(file);
+    return () -> {
+      thread.execute(file::close); // The disk may hang.
+      thread.shutdown();
+    };
   }
 
   /** The memory of the topics that this node owns. */

@@ -148,6 +148,23 @@ class TopicLogTest {
     assertThat(logs).allMatch(each -> each.hasRoomForAKey(now));
   }
 
+  /** T2597. */
+  @Test
+  void aFloodOfKeysLeavesOtherTopicsRoomForThousands() {
+    for (int budget = 4_000_000; budget < 6_000_000; budget += 100_000) {
+      LogStore small = newStore(budget);
+      for (int topic = 0; topic <= 12; topic++) {
+        var each = new TopicLog(small, START, topic);
+        while (each.hasRoomForAKey(now) && (topic == 0 || each.head().offset() < 1_000)) {
+          int before = each.keyBytes();
+          append(each, 1, 10);
+          small.keyBudget().add(each.keyBytes() - before);
+        }
+        assertThat(each.head().offset()).isGreaterThanOrEqualTo(topic == 0 ? budget / 100 : 1_000);
+      }
+    }
+  }
+
   /** T681. */
   @Test
   void keysThatWereReadBackTakeNoRoomFromNewOnes() {

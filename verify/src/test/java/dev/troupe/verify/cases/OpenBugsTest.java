@@ -34,23 +34,9 @@ class OpenBugsTest {
   }
 
   @Test
-  @Cores(4)
-  @KnownBug(value = "T2597", race = true)
-  void oneRoomsKeysRefuseNoOtherRoomsPosts() {
-    assertPasses("open/one-room-takes-all-keys");
-  }
-
-  @Test
   @Cores(2)
   @KnownBug(value = "D2151", race = true)
   void aCrowdThatReadsAHugeMessageEndsNoStream() {
     assertPasses("open/history-crowd");
-  }
-
-  @Test
-  @Cores(4)
-  @KnownBug(value = "D2031", race = true)
-  void aRoomWithManyStoredKeysTakesPostsWithoutAPosition() {
-    assertPasses("open/stored-keys");
   }
 }
