@@ -76,8 +76,6 @@ public final class Findings {
     }
   }
 
-  private record Cases(long count, String example) {}
-
   private final Map<Count, Long> counts = new EnumMap<>(Count.class);
   private final Map<Event, Map<Timing, Double>> timings = new HashMap<>();
   private final Map<String, Cases> violations = new TreeMap<>();
@@ -109,7 +107,15 @@ public final class Findings {
     List<String> lines = new ArrayList<>();
     violations.forEach(
         (what, cases) ->
-            lines.add("%s (%d times; %s)".formatted(what, cases.count, cases.example)));
+            lines.add(
+                "%s (%d times; %s)".formatted(what, cases.count(), cases.sample().getFirst())));
+    return lines;
+  }
+
+  /** One line for each case, or for an even sample of a kind that has very many. */
+  public synchronized List<String> cases() {
+    List<String> lines = new ArrayList<>();
+    violations.forEach((what, cases) -> cases.sample().forEach(it -> lines.add(what + ": " + it)));
     return lines;
   }
 
@@ -132,11 +138,6 @@ public final class Findings {
   }
 
   synchronized void violation(String what, Object example) {
-    Cases before = violations.get(what);
-    violations.put(
-        what,
-        before == null
-            ? new Cases(1, example.toString())
-            : new Cases(before.count + 1, before.example));
+    violations.computeIfAbsent(what, _ -> new Cases()).add(example);
   }
 }

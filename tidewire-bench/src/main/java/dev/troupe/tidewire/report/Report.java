@@ -167,6 +167,9 @@ public final class Report {
     if (run.findings.traces().roomsRead() > 0) {
       Files.write(folder.resolve("traces.txt"), run.findings.traces().lines());
     }
+    if (!run.findings.violations().isEmpty()) {
+      Files.write(folder.resolve("violations.txt"), run.findings.cases());
+    }
     Files.writeString(folder.resolve("report.json"), json.toPrettyString() + "\n");
     return Files.writeString(folder.resolve("report.html"), new Page(run, json).html());
   }
