@@ -63,7 +63,7 @@ The forwarders' late timer is gone, and they, the sessions, the guard and sheddi
 ## What stands in the way
 
 - A client knows nothing of the grants. It finds room by being refused, and each refusal doubles its backoff.
-- The audit excuses any join or leave that a close cuts short on a full node, and does not ask whether that client was shed. Users who have moved make no joins or leaves, and posts during a move count as replayed, so they are in no p99.
+- Users who have moved make no joins or leaves, and posts during a move count as replayed, so they are in no p99.
 - A dense node sheds half a percent a second, so a theft of 20 s is over before that has helped.
 - After a lost zone the survivors are idle for 13% of the time, so they grant nearly nothing, and only refusals steer.
 - In run 18 about 1,300 sign-ins on one lapsed node took 20 to 56 s. Sessions that have yet to be live are shed no sooner than others.

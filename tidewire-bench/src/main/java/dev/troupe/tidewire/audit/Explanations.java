@@ -146,7 +146,7 @@ public final class Explanations {
   }
 
   /** Whether a node had reason to send clients away: its cores were full for 3 of the last 5 s. */
-  boolean wasFull(int node, double time) {
+  private boolean wasFull(int node, double time) {
     Set<Integer> full = circumstances.fullSeconds().getOrDefault(node, Set.of());
     int now = (int) Math.floor(time);
     return IntStream.rangeClosed(now - 4, now).filter(full::contains).count() >= 3;

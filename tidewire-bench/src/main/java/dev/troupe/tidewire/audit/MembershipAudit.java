@@ -125,17 +125,10 @@ final class MembershipAudit {
         findings.violation("A join or a leave was never answered", change);
       }
     } else if (change.asked() >= 0
-        && !mayHaveBeenSentAway(change)
         && !explanations.explainsDelay(change.asked() / 1e6)
         && !explanations.explainsDelay(change.answered() / 1e6)) {
       findings.violation("No event or overload explains an unconfirmed join or leave", change);
     }
-  }
-
-  private boolean mayHaveBeenSentAway(Change change) {
-    double closed = change.answered() / 1e6;
-    return change.answer() == Answer.CLOSED
-        && explanations.wasFull(hosting.host(change.user(), hosting.movesBy(closed)), closed);
   }
 
   /** Whether a kill or a drain took the user's clients away about when the answer was due. */
