@@ -61,6 +61,7 @@ and the code that lost is in [experiments/](../experiments/README.md). [Bugs](bu
 - [The outbox](the-outbox.md): what waits for a look-up stays with its sender, which dies only when that has left.
 - [Pacing a drain](pacing-a-drain.md): as many moves at once as do not queue up, and none to a starved node.
 - [The successor's mailbox](the-successors-mailbox.md): mail for an entity between two activations, and the hand-over of its name.
+- [Inherited mail](inherited-mail.md): the mailbox of an entity that is cut short goes to its successor.
 - [Finishing before a move](finishing-before-a-move.md): waits that depend on each other, and whom to let in.
 - [Telling a holder that was never found](telling-an-unfound-holder.md): who must hear of a dropped send by name, and a late signal that was none.
 - [The end of a sender](the-end-of-a-sender.md): news of a death that is neither late nor ahead of the last messages.

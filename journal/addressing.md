@@ -19,7 +19,7 @@ The second row was the root. A send could wait minutes for a moving process, so 
 | --- | --- |
 | Suspend every sender until its look-up ends | Look-ups become serial (2 s against 0.2 s in N76), and one dead node freezes a router |
 | One stable address for all runs | Links, monitors and calls would move with the process, and a pid would come to mean another process |
-| Send again, or let the mailbox travel | Either brings back last sends, or a second path whose order must be kept |
+| Send again, or let the mailbox travel | Either brings back last sends, or a second path whose order must be kept. A mailbox that would be lost [does travel now](inherited-mail.md) |
 
 ### What is impossible
 - **A bounded signal, the true reason and order, under a stall.** When the signal is due, a message is beyond a silent link, which may heal or never will. The true reason would overtake the message or hide its loss, and waiting breaks P2. So a watcher gets all its messages and then the true reason, or `NO_CONNECTION`. Likewise, a last message for an unreachable name must be dropped, come late, or keep the successor down. It is dropped, and that is signalled.

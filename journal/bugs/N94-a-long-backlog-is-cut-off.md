@@ -1,6 +1,6 @@
 # N94. A move kills a process that steadily works off a long backlog
 
-**Mended** by [the design of addressing](../addressing.md). Work has all the time that it needs while it shrinks, so the five minutes are gone (`FinishingWorkTest#workThatShrinksHasAllTheTimeThatItNeeds`). A node that must exit still ends unfinished work, and signals that. The rest of this page tells of the code before that.
+**Mended** by [the design of addressing](../addressing.md). Work has all the time that it needs while it shrinks, so the five minutes are gone (`FinishingWorkTest#workThatShrinksHasAllTheTimeThatItNeeds`). A node that must exit [passes the unhandled mail on](../inherited-mail.md). Before that, a close after a minute's drain left 6 of 100 jobs unhandled (`FinishingWorkTest#aBacklogOutlivesTheCloseOfItsNode`, `InheritedMailTest`). The rest of this page tells of the code before both.
 
 **Found by** a model review, on real nodes with no fault. The figures here are from the test, on three simulated nodes.
 
@@ -24,7 +24,3 @@ In a second run, six with 40 s of backlog were moved after 41 s, and the node ex
 Stop hooks of 29 and 34 s after a long backlog lost nothing in the simulator, and 120 fresh seeds of seven scenarios passed. With the fixes of N94 to N98 taken out, 19 of the 21 cases of `FinishingWorkTest` failed; the other two check bounds.
 The longer time did not reach senders by a registered name, which is [N107](N107-senders-by-a-registered-name-give-up-in-a-long-move.md).
 Tidewire's nodes, with 240 clients, exited 0.3 to 0.6 s after each of seven SIGTERMs, and the chat's outside checker passed.
-
-**Still open.** `FinishingWorkTest#aBacklogOutlivesTheCloseOfItsNode` is marked. A node closes after a minute's drain, and 6 of 100 jobs of a second each are never handled.
-
-**Why the mailbox is not simply handed on.** This was read through, and not built. The receiving end is easy, since a successor can take inherited messages as continuations of its start, ahead of its own mailbox. But a mailbox does not know which messages came by name: a cached send is a send by pid, on the wire too. It also has a subscription's events and the entity's own next steps. A successor that has subscribed again would get those events twice, and steps that refer to fields which it never had. So each send by name must first carry a mark, in its frame and its mailbox entry. Then the old run must stop early, and up to 128 MiB must cross within a close's seconds, before the name is released. None of that helps [N97](N97-work-that-needs-answers-by-name-is-cut-off.md), whose job in hand lives in the entity's fields.

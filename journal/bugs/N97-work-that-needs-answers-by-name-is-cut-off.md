@@ -25,6 +25,6 @@ The need is also missed if the work shrinks only over 25 ms after an answer, as 
 In the simulator, of ten loads with five jobs in hand, nine ended so without the fix and three with it. Those three kept the process busy for 60 to 80% of the time, with answers that took 200 ms or more.
 A kill, a stop, a close, a crash or a cut came at eight moments each, spread over the 300 ms for which senders are not recalled. In those 72 runs the drain ended unless its node had crashed, no job was begun twice or out of order, and where jobs were lost a monitor fired with a reason other than `MOVED`.
 
-**Still open.** `FinishingWorkTest#workThatNeedsAnswersAndGrowsForAWhileIsFinished` is marked. For 40 s, jobs come twice as fast as they are done. The drained run ends as `UNFINISHED`, with 72 of 405 done.
+**Still open.** `FinishingWorkTest#workThatNeedsAnswersAndGrowsForAWhileIsFinished` is marked. For 40 s, jobs come twice as fast as they are done. The drained run ends as `UNFINISHED`, with 72 of 405 done. The other 333 were lost, and now [go to its successor](../inherited-mail.md), which does them all (`#itsJobsAreAllDoneAlthoughItIsCutShort`). What stays lost is what the old run knew of the job in hand. That lives in its fields, and a callback is a closure over them, so neither can be sent.
 
 **Also open.** An entity with a long poll, or with one chain of callbacks, uses its whole stop timeout at each move, and then loses that work ([N96](N96-postponed-work-is-cut-off.md)).

@@ -202,7 +202,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [N92](N92-queued-last-sends-are-dropped-for-a-receiver-in-reach.md). Last sends that are queued in their sender are dropped although their receiver is in reach
 - [N93](N93-a-message-expires-while-a-recall-waits.md). A message expires while a recall waits for a slow node
 - [N91](N91-a-joiner-gets-less-than-its-share.md). A node that joins gets less than its share
-- [N94](N94-a-long-backlog-is-cut-off.md). A move kills a process that steadily works off a long backlog (*open*)
+- [N94](N94-a-long-backlog-is-cut-off.md). A move kills a process that steadily works off a long backlog
 - [N95](N95-senders-keep-a-busy-process-from-catching-up.md). Waiting senders are let in again and again, so a busy process never finishes
 - [N96](N96-postponed-work-is-cut-off.md). A move drops postponed work that is going on
 - [N97](N97-work-that-needs-answers-by-name-is-cut-off.md). In a move, work that needs answers by name crawls, and is then dropped (*open*)

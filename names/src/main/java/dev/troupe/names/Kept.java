@@ -41,7 +41,10 @@ public interface Kept<M> extends Named<M> {
 
   /**
    * Why a process stops when it is to be moved or stopped, but has not finished its work within the
-   * {@linkplain KeepAliveOptions#stopTimeout time allowed}. Messages or callbacks have been lost.
+   * {@linkplain KeepAliveOptions#stopTimeout time allowed}. Its callbacks and the messages to its
+   * pid are lost, and its calls fail. In a move, whatever else was sent to it by any name and is
+   * unhandled or postponed goes to its successor, in order and ahead of newer messages. That is so
+   * too if it has to be killed, but for the message in hand.
    */
   Reason UNFINISHED = new Reason.Failed("stopped before it had finished its work");
 

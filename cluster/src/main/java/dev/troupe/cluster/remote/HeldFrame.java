@@ -1,6 +1,7 @@
 package dev.troupe.cluster.remote;
 
 import dev.troupe.process.schedule.Rank;
+import dev.troupe.process.spi.Addressing;
 import org.jspecify.annotations.Nullable;
 
 /** What waits in {@link HeldFrames}. The fields that change are guarded by its lock. */
@@ -77,6 +78,7 @@ abstract sealed class HeldFrame {
 
     private static final byte[] NOTHING = {};
 
+    final Addressing addressing;
     final long[] receivers;
 
     /** The sender's, which the network's thread has while it reads the frame. */
@@ -97,12 +99,14 @@ abstract sealed class HeldFrame {
 
     /** One of {@code encoded} and {@code decoded} is null. */
     Message(
+        Addressing addressing,
         long sender,
         long[] receivers,
         long call,
         byte @Nullable [] encoded,
         @Nullable Decoded decoded) {
       super(sender);
+      this.addressing = addressing;
       this.receivers = receivers;
       this.call = call;
       this.encoded = encoded == null ? NOTHING : encoded;

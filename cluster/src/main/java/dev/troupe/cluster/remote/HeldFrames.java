@@ -7,6 +7,7 @@ import dev.troupe.cluster.remote.HeldFrame.Signal;
 import dev.troupe.cluster.stream.Timing;
 import dev.troupe.process.runtime.FanOut;
 import dev.troupe.process.schedule.Rank;
+import dev.troupe.process.spi.Addressing;
 import dev.troupe.process.time.Alarm;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -109,19 +110,24 @@ final class HeldFrames {
    * @param receivers this array is taken over
    * @param encoded null if it is {@code decoded} already
    */
-  void add(long sender, long[] receivers, byte @Nullable [] encoded, @Nullable Decoded decoded) {
+  void add(
+      Addressing addressing,
+      long sender,
+      long[] receivers,
+      byte @Nullable [] encoded,
+      @Nullable Decoded decoded) {
     int processes = 0;
     for (long receiver : receivers) {
       long caller = peers.engine.callerOf(receiver);
       if (caller == receiver) {
         receivers[processes++] = receiver;
       } else {
-        add(new Message(sender, new long[] {caller}, receiver, encoded, decoded));
+        add(new Message(addressing, sender, new long[] {caller}, receiver, encoded, decoded));
       }
     }
     if (processes > 0) {
       long[] rest = processes == receivers.length ? receivers : Arrays.copyOf(receivers, processes);
-      add(new Message(sender, rest, Message.NO_CALL, encoded, decoded));
+      add(new Message(addressing, sender, rest, Message.NO_CALL, encoded, decoded));
     }
   }
 
@@ -300,7 +306,10 @@ final class HeldFrames {
                 && content != null ->
             Rank.run(
                 message.rank,
-                () -> peers.local(message.addressee(receiver)).deliver(content, weight));
+                () ->
+                    peers
+                        .local(message.addressee(receiver))
+                        .deliverAs(message.addressing, message.sender, content, weight));
         case Message unreadable ->
             owner.signalLossAtBothEnds(unreadable.addressee(receiver), unreadable.sender);
       }

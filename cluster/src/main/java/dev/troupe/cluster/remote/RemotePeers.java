@@ -5,6 +5,7 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.PidMapping;
 import dev.troupe.cluster.stream.Receiver;
 import dev.troupe.cluster.stream.Stream;
+import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
@@ -15,12 +16,15 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that this one has heard of, and the way from an address to a pid. */
 final class RemotePeers implements PidMapping {
   /** Where a node takes requests to start a process. No process has a negative number. */
   static final long REMOTE_SPAWNER = -1;
+
+  private static final int ADDRESSING_SINCE_VERSION = 10;
 
   final RemotingEngine engine;
   final Codec codec;
@@ -36,7 +40,13 @@ final class RemotePeers implements PidMapping {
   private final Map<String, Peer> byName = new ConcurrentHashMap<>();
   private final AtomicInteger made = new AtomicInteger();
 
-  RemotePeers(RemotingEngine engine, AnyPid<?> remoteSpawner) {
+  private final Supplier<@Nullable View> view;
+
+  /** Racy on purpose: the version never falls. */
+  private boolean speaksOfAddressing;
+
+  RemotePeers(RemotingEngine engine, AnyPid<?> remoteSpawner, Supplier<@Nullable View> view) {
+    this.view = view;
     this.engine = engine;
     this.events = new NodeEvents(engine);
     this.remoteSpawner = remoteSpawner;
@@ -46,6 +56,16 @@ final class RemotePeers implements PidMapping {
   /** Whether a local process that ends now, for this reason, is taken to end with its node. */
   boolean isDueToClosing(Reason reason) {
     return (closing || engine.isClosed()) && reason.isOrderly() && reason != Reason.NORMAL;
+  }
+
+  /** Whether every node reads the addressing in an {@link Envelope}. */
+  boolean speaksOfAddressing() {
+    if (!speaksOfAddressing
+        && view.get() instanceof View newest
+        && newest.version() >= ADDRESSING_SINCE_VERSION) {
+      speaksOfAddressing = true;
+    }
+    return speaksOfAddressing;
   }
 
   Receiver open(Stream stream) {

@@ -2,6 +2,7 @@ package dev.troupe.cluster.remote;
 
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
+import dev.troupe.process.spi.Addressing;
 import dev.troupe.process.spi.AnyPid;
 import dev.troupe.process.spi.MessagingEngine;
 import dev.troupe.process.spi.Porter;
@@ -71,7 +72,12 @@ sealed class RemotePid<M> extends AnyPid<M> {
 
   @Override
   public void deliverFrom(long sender, M message, int bytes) {
-    Envelope.ofThread().send(this, sender, message, bytes);
+    deliverAs(Addressing.BY_PID, sender, message, bytes);
+  }
+
+  @Override
+  public void deliverAs(Addressing addressing, long sender, M message, int bytes) {
+    Envelope.ofThread().send(this, addressing, sender, message, bytes);
   }
 
   @Override

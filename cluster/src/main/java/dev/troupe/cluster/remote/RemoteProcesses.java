@@ -44,7 +44,7 @@ public final class RemoteProcesses implements Cluster {
     this.self = streams.self();
     this.view = view;
     this.remoteSpawner = new RemoteSpawner(engine);
-    this.peers = new RemotePeers(engine, engine.endpoint(remoteSpawner::accept));
+    this.peers = new RemotePeers(engine, engine.endpoint(remoteSpawner::accept), view);
     peers.codec.register(SpawnMessage.class);
     streams.serve(Channel.PROCESSES, peers::open);
   }

@@ -15,6 +15,7 @@ import dev.troupe.process.WorkClass;
 import dev.troupe.process.message.Messages;
 import dev.troupe.process.runtime.FanOut;
 import dev.troupe.process.schedule.Rank;
+import dev.troupe.process.spi.Addressing;
 import dev.troupe.process.spi.AnyPid;
 import dev.troupe.process.spi.MailboxRoom;
 import dev.troupe.process.time.ProcessTiming;
@@ -137,14 +138,16 @@ final class Session implements Receiver, HeldFrames.Owner {
               && decode(value, true, weight) instanceof Decoded decoded
               && isTakenByThePorter(decoded));
     } else {
-      long sender = addresses.readVarint();
+      long first = addresses.readVarint();
+      Addressing addressing = Envelope.addressingOf(first);
+      long sender = addressing == Addressing.BY_PID ? first : addresses.readVarint();
       Decoded decoded = valueLength <= DECODED_AT_ONCE_BYTES ? decode(value, true, weight) : null;
       if (decoded != null && held.isEmpty()) {
-        deliver(sender, decoded);
+        deliver(addressing, sender, decoded);
       } else {
         byte[] copy =
             decoded != null ? null : Arrays.copyOfRange(bytes, start, start + valueLength);
-        held.add(sender, readReceivers(), copy, decoded);
+        held.add(addressing, sender, readReceivers(), copy, decoded);
       }
     }
     value.release();
@@ -218,12 +221,16 @@ final class Session implements Receiver, HeldFrames.Owner {
     }
   }
 
-  private void deliver(long sender, Decoded decoded) {
+  private void deliver(Addressing addressing, long sender, Decoded decoded) {
     Object message = decoded.message();
     if (message == null) {
       while (addresses.remaining() > 0) {
         signalLossAtBothEnds(addresses.readVarint(), sender);
       }
+      return;
+    }
+    if (addressing != Addressing.BY_PID) {
+      peers.local(addresses.readVarint()).deliverAs(addressing, sender, message, decoded.weight());
       return;
     }
     var fanOut = new FanOut<>(peers.engine, message, decoded.weight());

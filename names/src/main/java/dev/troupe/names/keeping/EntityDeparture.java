@@ -28,6 +28,8 @@ final class EntityDeparture implements Phase {
     CLOSING
   }
 
+  private static final int INHERITS_SINCE_VERSION = 10;
+
   private final EntityHost entityHost;
   private final Activation activation;
   private final Shutdown shutdown;
@@ -126,6 +128,13 @@ final class EntityDeparture implements Phase {
     return mustLeave ? entityHost.hostSelector.nextOwner(activation.name()) : null;
   }
 
+  /** Whether a successor could take the messages that the process leaves unhandled. */
+  boolean mayPassMailOn() {
+    return isMove()
+        && entityHost.rpc.view().version() >= INHERITS_SINCE_VERSION
+        && (!entityHost.isClosing() || chooseNextOwner() != null);
+  }
+
   /** The name has been lost. */
   void abort() {
     over = true;
@@ -156,7 +165,7 @@ final class EntityDeparture implements Phase {
   }
 
   private void release() {
-    if (over) {
+    if (over || entityHost.inheritances.holdUp(activation, this::releaseUnlessBegun)) {
       return;
     }
     if (insists
@@ -187,6 +196,12 @@ final class EntityDeparture implements Phase {
     }
     release.whenWanted(() -> confirm(true));
     activation.waitingSenders().forEach(release::onWantedBy);
+  }
+
+  private void releaseUnlessBegun() {
+    if (activation.phase == this && !releasing) {
+      release();
+    }
   }
 
   /** A stop is then done, and the use that follows it needs the same starts. */

@@ -24,6 +24,9 @@ final class EntityHandoff implements Succession {
   /** Null until the next owner has made the successor. */
   private @Nullable Asker ready;
 
+  /** The number of the successor's pid, once it is ready. It is 0 if that inherits nothing. */
+  long successor;
+
   private Runnable whenSettled = () -> {};
 
   EntityHandoff(Activation activation, NodeId nextOwner) {
@@ -55,11 +58,12 @@ final class EntityHandoff implements Succession {
   }
 
   /** Takes the next owner's question, or returns false if it belongs to an earlier hand-over. */
-  boolean onReady(Asker asker) {
+  boolean onReady(Asker asker, long successor) {
     if (ready != null || !asker.node().equals(nextOwner)) {
       return false;
     }
     ready = asker;
+    this.successor = successor;
     activation.serve();
     whenSettled.run();
     return true;

@@ -57,6 +57,7 @@ public final class EntityHost {
   final JobBacklog givingUp;
   final Rebalancer rebalancer;
   final Successions successions;
+  final Inheritances inheritances;
   private final NextOwner nextOwner;
   private final Map<String, EntityKind> kinds = new LinkedHashMap<>();
   private NamesQuestion.Offer offered = new NamesQuestion.Offer(List.of(), true);
@@ -91,6 +92,7 @@ public final class EntityHost {
     givingUp = JobBacklog.recovery(rpc, GIVEN_UP_AT_ONCE, workers);
     rebalancer = new Rebalancer(this);
     successions = new Successions(this);
+    inheritances = new Inheritances(this);
     nextOwner = new NextOwner(this);
   }
 
@@ -200,6 +202,7 @@ public final class EntityHost {
         && !ledgerClient.owed.isWorthWaitingFor()
         && writes.haveAllEnded()
         && successions.haveAllEnded()
+        && inheritances.haveAllEnded()
         && kinds.values().stream().allMatch(kind -> kind.running() == 0);
   }
 
@@ -223,7 +226,8 @@ public final class EntityHost {
       case NamesQuestion.Move(String name, String nextOwner) -> move(name, nextOwner, asker);
       case NamesQuestion.Expect(String name) ->
           successions.onExpect(asker, name, kinds.get(Keys.kind(name)));
-      case NamesQuestion.AwaitName(String name) -> successions.onAwaitName(asker, name);
+      case NamesQuestion.AwaitName(String name, long successor) ->
+          successions.onAwaitName(asker, name, successor);
       case NamesQuestion.IsCalm(long view) ->
           asker.reply(calm.isSeenHere(view) ? Plain.YES : Plain.NO);
       case NamesQuestion.AwaitStarts _ -> ledgerClient.afterStarts(() -> asker.reply(Plain.YES));

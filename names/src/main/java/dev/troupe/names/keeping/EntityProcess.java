@@ -3,6 +3,7 @@ package dev.troupe.names.keeping;
 import dev.troupe.names.directory.Occupant;
 import dev.troupe.names.lock.Hold;
 import dev.troupe.names.resource.Resource;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.spi.IdleRequest;
 import dev.troupe.process.spi.StopRequest;
@@ -29,6 +30,17 @@ public interface EntityProcess extends Occupant {
 
     /** Lets it run, and act for as long as {@code hold} is valid. */
     void start(Hold hold, @Nullable Resource resource);
+  }
+
+  /** What was sent by name to a worker that has been cut short. Use it once that is dead. */
+  interface Estate {
+    boolean isEmpty();
+
+    /**
+     * Delivers it to a successor that has not started. {@code then} runs as a step of the protocol,
+     * once all is in that mailbox or the stream to its node has ended.
+     */
+    void giveTo(NodeId node, long successor, Runnable then);
   }
 
   /** The names that it has registered, or is asking for. */
@@ -69,6 +81,9 @@ public interface EntityProcess extends Occupant {
 
   /** Has it stop itself once it has handled what is in its mailbox, whatever work that leaves. */
   void stopAfterBacklog(Reason reason);
+
+  /** See {@link dev.troupe.process.spi.HostingEngine#cutShort}. */
+  Estate cutShort(Reason reason);
 
   /** See {@link dev.troupe.process.spi.HostingEngine#workOf}. */
   int work();

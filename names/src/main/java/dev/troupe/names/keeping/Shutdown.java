@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If the work makes no {@link ShutdownProgress} for half the stop timeout, the last try commits
  * although work is left. After the whole timeout the process stops with {@link Kept#UNFINISHED}, or
- * is killed.
+ * is killed. In a move, the messages that it has not handled are then {@link Inheritances}.
  */
 final class Shutdown {
   private static final long FIRST_LOOK = Duration.ofMillis(50).toNanos();
@@ -73,6 +73,9 @@ final class Shutdown {
 
   private long committedAt;
 
+  /** What {@link EntityProcess#handled} will be once the work that it had at first is done. */
+  private int endOfFirstBacklog;
+
   /** The latest. It has been withdrawn unless the state is FINISHING or COMMITTED. */
   private @Nullable StopRequest request;
 
@@ -105,6 +108,7 @@ final class Shutdown {
     beforeLastTry = timeout / 2 - rpc.random().nextLong(timeout / 10 + 1);
     if (activation.worker() instanceof EntityProcess worker) {
       progress.onWork(worker.work(), rpc.now());
+      endOfFirstBacklog = worker.handled() + worker.work();
       lookLater(worker);
     }
     beginTry();
@@ -314,13 +318,17 @@ final class Shutdown {
       progress.onWork(worker.work(), now);
       if (state == State.COMMITTED && request != null) {
         progress.onOwed(request.workLeft(), now);
+      } else if (onGivenUp == null && !worker.registeredNames().isEmpty()) {
+        // They have no successor, so a last try would turn their senders away until the end.
+        progress.onFirstBacklog(Math.max(0, endOfFirstBacklog - worker.handled()), now);
       }
     }
     if (isWaitingForWork()) {
       whenWaiting.run();
     }
     long stalled = progress.stalledFor(now);
-    if (state == State.COMMITTED && stalled >= timeout && now - committedAt >= timeout / 2) {
+    long allowed = isClosing ? Math.min(timeout, NamesTiming.WORK_IN_A_CLOSE.toNanos()) : timeout;
+    if (state == State.COMMITTED && stalled >= allowed && now - committedAt >= allowed / 2) {
       cutShort(worker);
       return;
     }
@@ -351,7 +359,11 @@ final class Shutdown {
     if (reason.equals(Kept.MOVED)) {
       worker.blameTheMove();
     }
-    worker.stopAfterBacklog(Kept.UNFINISHED);
+    if (activation.phase instanceof EntityDeparture departure && departure.mayPassMailOn()) {
+      activation.entityHost.inheritances.add(activation, worker.cutShort(Kept.UNFINISHED));
+    } else {
+      worker.stopAfterBacklog(Kept.UNFINISHED);
+    }
     timer = rpc.after(NamesTiming.STOP_HOOK, () -> worker.evict(Reason.KILLED));
   }
 

@@ -7,6 +7,7 @@ package dev.troupe.names.keeping;
 final class ShutdownProgress {
   private long leastWork = Long.MAX_VALUE;
   private long leastOwed = Long.MAX_VALUE;
+  private long leastOfFirstBacklog = Long.MAX_VALUE;
   private long lastStep;
 
   ShutdownProgress(long now) {
@@ -26,6 +27,14 @@ final class ShutdownProgress {
     if (owed < leastOwed) {
       lastStep = leastOwed == Long.MAX_VALUE ? lastStep : now;
       leastOwed = owed;
+    }
+  }
+
+  /** Notes how much is left of the mail that it had at the beginning, whatever has come since. */
+  void onFirstBacklog(long left, long now) {
+    if (left < leastOfFirstBacklog) {
+      lastStep = leastOfFirstBacklog == Long.MAX_VALUE ? lastStep : now;
+      leastOfFirstBacklog = left;
     }
   }
 

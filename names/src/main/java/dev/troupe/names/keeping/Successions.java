@@ -100,7 +100,7 @@ final class Successions {
     successor.isOffered = false;
     entityHost.rpc.ask(
         origin.node(),
-        new NamesQuestion.AwaitName(name),
+        new NamesQuestion.AwaitName(name, successor.number()),
         answer -> {
           origin.reply(Plain.YES);
           if (answer == Plain.YES) {
@@ -120,10 +120,10 @@ final class Successions {
   }
 
   /** Answers {@link NamesQuestion.AwaitName}. */
-  void onAwaitName(Asker nextOwner, String name) {
+  void onAwaitName(Asker nextOwner, String name, long successor) {
     if (!(entityHost.directory.get(name) instanceof Activation activation
         && activation.succession instanceof EntityHandoff handOver
-        && handOver.onReady(nextOwner))) {
+        && handOver.onReady(nextOwner, successor))) {
       nextOwner.reply(Plain.NO);
     }
   }
@@ -182,7 +182,8 @@ final class Successions {
         && entityHost.directory.holds(activation);
   }
 
-  private void provide(Activation activation) {
+  /** Gives it a successor on whichever node should have that, if there is one. */
+  void provide(Activation activation) {
     if (!needsSuccessor(activation)) {
       return;
     }

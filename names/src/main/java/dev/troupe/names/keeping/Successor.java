@@ -37,6 +37,10 @@ final class Successor implements Succession {
     return next.worker();
   }
 
+  long number() {
+    return worker().number();
+  }
+
   /** That node has been given its pid, and is to hold heavy senders back until the start. */
   void onOfferedTo(NodeId node) {
     senders.add(node);
@@ -55,7 +59,7 @@ final class Successor implements Succession {
 
   @Override
   public @Nullable NamesAnswer forSenders() {
-    return isOffered ? new NamesAnswer.Here(worker().number()) : null;
+    return isOffered ? new NamesAnswer.Here(number()) : null;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.troupe.names.route;
 import dev.troupe.names.NameUnavailableException;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.spi.Addressing;
 import dev.troupe.process.spi.AnyPid;
 import dev.troupe.process.spi.SenderOutbox;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +32,7 @@ sealed interface Mail permits Mail.Plain, Mail.Tracked, NameCall {
   record Plain(Route<?> route) implements Mail {
     @Override
     public void deliver(AnyPid<Object> holder, long sender, Object message, int bytes) {
-      holder.deliverFrom(sender, message, bytes);
+      holder.deliverAs(Addressing.BY_NAME, sender, message, bytes);
     }
 
     @Override
@@ -65,7 +66,7 @@ sealed interface Mail permits Mail.Plain, Mail.Tracked, NameCall {
 
     @Override
     public void deliver(AnyPid<Object> holder, long sender, Object message, int bytes) {
-      holder.deliverFrom(sender, message, bytes);
+      holder.deliverAs(Addressing.BY_NAME, sender, message, bytes);
       engine().execute(() -> receipt.complete(route().typed(holder)));
     }
 

@@ -3,6 +3,7 @@ package dev.troupe.names.route;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
+import dev.troupe.process.spi.Addressing;
 import dev.troupe.process.spi.AnyPid;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +77,7 @@ public final class Routes {
       return false;
     }
     try {
-      binding.holder.deliver(message, bytes);
+      binding.holder.deliverAs(Addressing.BY_NAME, 0, message, bytes);
       return true;
     } finally {
       binding.leave();

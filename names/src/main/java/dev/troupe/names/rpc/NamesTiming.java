@@ -25,6 +25,9 @@ public final class NamesTiming {
   /** From the end of a process's stop timeout until it is killed. */
   public static final Duration STOP_HOOK = Duration.ofSeconds(5);
 
+  /** The longest stop timeout on a node that closes, which must still pass unhandled mail on. */
+  public static final Duration WORK_IN_A_CLOSE = Duration.ofSeconds(30);
+
   /** How long a message waits for an entity: for a node to be lost, and then its next owner. */
   public static final Duration ENTITY_LOOK_UP = Duration.ofSeconds(10);
 

@@ -89,8 +89,10 @@ public sealed interface NamesQuestion {
 
   /**
    * The successor takes mail. Say yes once the name is reserved for me, or no if it will not be.
+   *
+   * @param successor the number of its pid, or 0 from a release whose successors inherit nothing
    */
-  record AwaitName(String name) implements ToKeeper {}
+  record AwaitName(String name, long successor) implements ToKeeper {}
 
   /** These are the kinds that I will host from now on. Send me none while I cannot claim. */
   record Offer(List<Load> kinds, boolean canClaim) implements ToKeeper {}

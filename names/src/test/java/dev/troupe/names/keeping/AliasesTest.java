@@ -177,10 +177,26 @@ class AliasesTest {
     assertThat(undelivered + heard.stream().filter("hello"::equals).count()).isEqualTo(200);
   }
 
+  /** N930. */
   @Test
-  @KnownBug("N930")
   void noneComesBackWhileTheHolderStillWorks() {
     sendThroughoutASlowMove();
+
+    assertThat(undelivered).isZero();
+  }
+
+  @Test
+  @KnownBug("N930")
+  void norWhileItIsGivenMoreThanItCanDo() {
+    start();
+    Pid<String> sender = senderOn(0);
+    sender.send("toil");
+    cluster.simulation().runFor(ofMillis(100));
+    var _ = room.moveTo("n2");
+    for (int job = 0; job < 20; job++) {
+      sender.send("toil");
+      cluster.simulation().runFor(ofSeconds(6));
+    }
 
     assertThat(undelivered).isZero();
   }

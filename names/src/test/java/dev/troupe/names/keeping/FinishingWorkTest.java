@@ -191,7 +191,19 @@ class FinishingWorkTest {
   }
 
   @Test
-  @KnownBug("N94")
+  void itsJobsAreAllDoneAlthoughItIsCutShort() {
+    send(5, Way.ANSWER_BY_NAME, 200, 0);
+    send(400, Way.ANSWER_BY_NAME, 200, 100);
+    cluster.simulation().runFor(ofMillis(50));
+
+    cluster.await(cluster.node(1).drain());
+    cluster.simulation().runFor(ofMinutes(2));
+
+    assertThat(begun).isEqualTo(IntStream.range(0, sent).boxed().toList());
+    assertThat(done).containsExactlyInAnyOrderElementsOf(begun);
+  }
+
+  @Test
   void aBacklogOutlivesTheCloseOfItsNode() {
     send(100, Way.IN_THE_HANDLER, 1000, 0);
     cluster.simulation().runFor(ofMillis(50));

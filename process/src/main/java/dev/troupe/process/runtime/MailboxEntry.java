@@ -30,6 +30,10 @@ final class MailboxEntry {
   /** Whether it is counted among the {@link UnreadExits}. */
   boolean isBudgetedExit;
 
+  // Its Addressing, for which a reference would make it a quarter larger.
+  boolean isByName;
+  boolean isInherited;
+
   /** Its {@link WorkDate}. Once it is collected, the oldest of it and those collected behind it. */
   int date;
 
@@ -81,7 +85,9 @@ final class MailboxEntry {
 
   /** The same, in no mailbox. */
   MailboxEntry copy() {
-    return new MailboxEntry(content, bytes, rank, date);
+    var copy = new MailboxEntry(content, bytes, rank, date);
+    copy.isByName = isByName;
+    return copy;
   }
 
   /** Whether this is the signal of a monitor, or the tick of a timer, that has been cancelled. */

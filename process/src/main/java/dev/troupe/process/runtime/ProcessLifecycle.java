@@ -83,6 +83,9 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
    */
   volatile boolean stoppingInOrder;
 
+  /** Whether {@link LeftMail} is attached. Each handler is preceded by a look at this. */
+  private volatile boolean isCutShort;
+
   ProcessLifecycle(EngineCore engine, MailboxLimit limit, @Nullable AnyPid<?> parent) {
     super(engine, limit);
     this.parent = parent;
@@ -237,6 +240,28 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
 
   public final synchronized void detach(Attachment attachment) {
     attached = CompositeAttachment.without(attached, attachment);
+  }
+
+  final void cutShort(LeftMail left) {
+    isCutShort = attach(left);
+  }
+
+  final @Nullable LeftMail leftMail() {
+    if (isCutShort) {
+      for (Attachment held : attachments()) {
+        if (held instanceof LeftMail left) {
+          return left;
+        }
+      }
+    }
+    return null;
+  }
+
+  private void closeMailbox() {
+    if (leftMail() instanceof LeftMail left) {
+      left.gather();
+    }
+    close();
   }
 
   final synchronized void tie(Tie tie) {
@@ -444,7 +469,7 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
   final void finish(Reason reason, @Nullable UnconfirmedEnd unconfirmed) {
     if (outbox() instanceof SenderOutbox outbox) {
       trapExits(true);
-      close();
+      closeMailbox();
       ties().forEach(Tie::cut);
       outbox.finish(() -> dieAndBury(reason, toldAfter(outbox, reason), unconfirmed));
     } else {
@@ -481,7 +506,7 @@ abstract class ProcessLifecycle<M> extends Mailbox<M> {
     if (!FATE.compareAndSet(this, null, reason)) {
       return false;
     }
-    close();
+    closeMailbox();
     engine.budget.exits.removeAll(this);
     onTerminated();
     return true;

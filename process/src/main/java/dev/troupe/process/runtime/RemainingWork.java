@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,11 @@ final class RemainingWork {
 
   int count() {
     return owed.size() + process.pendingActions().callbacks();
+  }
+
+  /** From any thread, which may miss some. */
+  Stream<MailboxEntry> held() {
+    return Stream.of(held.toArray()).filter(Objects::nonNull).map(MailboxEntry.class::cast);
   }
 
   void startTimer() {

@@ -8,6 +8,7 @@ import dev.troupe.process.SpawnOptions;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** For those that give processes names, and start and stop them on their behalf. */
@@ -36,6 +37,14 @@ public interface HostingEngine extends MessagingEngine, Processes {
 
   /** Has a local process stop itself once it has handled what is in its mailbox now. */
   void stopAfterBacklog(Pid<?> local, Reason reason);
+
+  /**
+   * The same, but it also stops at the first message that was sent to it by name. No more of those
+   * may be on their way.
+   *
+   * @return once the process is dead, for whatever reason, the messages by name that it has left
+   */
+  Supplier<List<UnhandledMessage>> cutShort(Pid<?> local, Reason reason);
 
   /**
    * A request that a local process stop once it has handled what is in its mailbox, also what it

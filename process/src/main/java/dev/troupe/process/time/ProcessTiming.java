@@ -22,5 +22,8 @@ public final class ProcessTiming {
   /** A supervisor waits so long for a killed child's signal, which is due within five seconds. */
   public static final Duration KILL = Duration.ofSeconds(10);
 
+  /** How long a process that is cut short may go on with its own steps, ahead of mail by name. */
+  public static final Duration LAST_STEPS = Duration.ofSeconds(2);
+
   private ProcessTiming() {}
 }

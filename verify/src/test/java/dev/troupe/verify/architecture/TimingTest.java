@@ -304,6 +304,9 @@ class TimingTest {
     assertThat(NodeTiming.LAST_SENDS).isGreaterThan(ProcessTiming.AFTER_THE_END);
     assertThat(NodeTiming.LAST_STARTS).isGreaterThanOrEqualTo(State.WRITE_DEADLINE);
     assertThat(NodeTiming.STOP_ALL)
+        .isGreaterThan(NamesTiming.WORK_IN_A_CLOSE.plus(NamesTiming.STOP_HOOK));
+    assertThat(NamesTiming.STOP_HOOK).isGreaterThan(ProcessTiming.LAST_STEPS);
+    assertThat(NodeTiming.STOP_ALL)
         .isGreaterThan(NodeTiming.FINISH_WORK.plus(NamesTiming.STOP_HOOK).plus(LogTiming.COMMIT));
   }
 

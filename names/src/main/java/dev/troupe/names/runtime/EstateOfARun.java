@@ -1,0 +1,60 @@
+package dev.troupe.names.runtime;
+
+import dev.troupe.names.keeping.EntityProcess;
+import dev.troupe.process.InvalidMessageException;
+import dev.troupe.process.NodeId;
+import dev.troupe.process.spi.Addressing;
+import dev.troupe.process.spi.AnyPid;
+import dev.troupe.process.spi.UnhandledMessage;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends what a run has left as that run's own messages, and only as fast as the stream clears. */
+final class EstateOfARun implements EntityProcess.Estate {
+  private static final Logger LOG = LoggerFactory.getLogger(EstateOfARun.class);
+  private static final int SLICE_BYTES = 512 << 10;
+
+  /** About what a frame adds to its message. */
+  private static final int FRAME_BYTES = 32;
+
+  private final KeptRun run;
+  private final Supplier<List<UnhandledMessage>> mail;
+
+  EstateOfARun(KeptRun run, Supplier<List<UnhandledMessage>> mail) {
+    this.run = run;
+    this.mail = mail;
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return mail.get().isEmpty();
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // The successor takes what its predecessor did.
+  public void giveTo(NodeId node, long successor, Runnable then) {
+    var heir = (AnyPid<Object>) AnyPid.of(run.client.transit.pids().apply(node, successor));
+    Iterator<UnhandledMessage> rest = mail.get().iterator();
+    heir.onLinksTurn(() -> sendSlice(heir, rest, then));
+  }
+
+  private void sendSlice(AnyPid<Object> heir, Iterator<UnhandledMessage> rest, Runnable then) {
+    for (long bytes = 0; bytes < SLICE_BYTES && rest.hasNext(); ) {
+      UnhandledMessage next = rest.next();
+      bytes += next.bytes() + FRAME_BYTES;
+      try {
+        heir.deliverAs(Addressing.INHERITED, run.number(), next.message(), next.bytes());
+      } catch (InvalidMessageException unfit) {
+        LOG.error("A message for {} cannot move with it: {}", run.name, unfit.getMessage());
+      }
+    }
+    if (rest.hasNext()) {
+      heir.onLinksTurn(() -> sendSlice(heir, rest, then));
+    } else {
+      heir.afterArrivalsFrom(run.number(), () -> run.client.post(then));
+    }
+  }
+}
