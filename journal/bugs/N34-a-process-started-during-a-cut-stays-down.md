@@ -15,8 +15,9 @@
 
 **What failed on the way.** Nothing.
 
-**Limit.** With two members away, or after a recent restart, such a process still waits until they are back or removed, or for its next message. A stop may then lie only on a node that is away.
+**With two members away.** None of 16 entities ran 40 s after two nodes of five had died. That was put down to a stop that may lie only on those two. But a confirmed stop or end is on three disks, so with no disk lost one copy is in reach, at a home or a stand-in. The rule now allows two, and reads more carefully then (`LedgerClient.readLastCopies`). The start must stand at the homes and stand-ins. If two homes are away, the stops come from an agreed read, which asks the stand-ins too. That is of the shard's whole set, so the names that wait share one.
+`#thoseThatWereStartedDuringTheCutRunAgainThoughTwoNodesDie` was marked, and passes. `#thoseThatWereStoppedOrHaveEndedDuringItDoNot` now also kills each pair of the three nodes that know of the stop.
 
-**Cost.** The process runs 4 s after the heal at the earliest, not 3 s after the loss. While one member is away, the ledger is read once a second for a name that a few replicas wrongly remember.
+**Limit.** After a recent restart, such a process still waits until the members are back or removed, or for its next message. A disk may then have been lost, and with it the last copy of a stop in reach.
 
-**Still open.** `StartedDuringACutTest#thoseThatWereStartedDuringTheCutRunAgainThoughTwoNodesDie` is marked. None of 16 entities runs 40 s after two nodes of five have died. Without the cut, all do.
+**Cost.** The process runs 4 s after the heal at the earliest, not 3 s after the loss. While members are away, the ledger is read once a second for a name that a few replicas wrongly remember.

@@ -1,5 +1,6 @@
 package dev.troupe.names.keeping;
 
+import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.lock.LockHolder;
@@ -68,20 +69,21 @@ final class ClusterStability {
   }
 
   /**
-   * Whether one member alone is missed, and the others have been in touch for so long that they
-   * agree. Every confirmed write has two copies among them, unless a disk has been lost. So none of
+   * Whether one or two members are missed, and the others have been in touch for so long that they
+   * agree. Every confirmed write has a copy among them, unless a disk has been lost. So none of
    * them may have restarted, or joined, since well before the trouble began.
    */
-  boolean prevailsButForOne() {
-    return missed.size() == 1
+  boolean prevailsButForAFew() {
+    return !missed.isEmpty()
+        && missed.size() < Group.HOMES
         && rpc.now() >= changedAt + NamesTiming.TO_CALM_DOWN.toNanos()
         && startsChangedAt < troubledSince - TO_CATCH_UP
         && rpc.peers().stream().allMatch(rpc.view()::holds);
   }
 
-  /** The name of the member that is missed, if the ledger is believed without it. */
+  /** The names of the members that are missed, if the ledger is believed without them. */
   Set<String> dispensable() {
-    return !prevails() && prevailsButForOne() ? Set.of(missed.getFirst().name()) : Set.of();
+    return !prevails() && prevailsButForAFew() ? missedNames() : Set.of();
   }
 
   /** The names of the members that are out of touch with this node. */

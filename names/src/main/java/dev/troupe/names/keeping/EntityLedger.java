@@ -32,6 +32,11 @@ public interface EntityLedger {
    */
   CompletionStage<Long> lastStop(int shard, String name, Set<String> away);
 
+  /** The same, also if those are most of its homes. It is right only if no disk has been lost. */
+  default CompletionStage<Long> lastStopAmongTheRest(int shard, String name, Set<String> away) {
+    return lastStop(shard, name, away);
+  }
+
   /** The names that have a start. */
   CompletionStage<List<String>> list(int shard);
 }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * it; somebody is found, after the win or by the last holder, to be waiting for it still; or the
  * ledger has a start that is newer than any stop. The ledger is eventually consistent, so it is
  * believed only in a calm cluster, if a majority remembers the same, or if all that is missing for
- * both is one member. In a calm cluster, a start that no majority remembers must also pass {@link
+ * both is two members. In a calm cluster, a start that no majority remembers must also pass {@link
  * ForgottenStarts}. With none of these reasons it gives up the name, or is {@link Dormant} if the
  * name's resource needs it.
  *
@@ -296,7 +296,7 @@ abstract class KeptName extends ActivationRecord {
 
   private void consultLedger(Runnable then) {
     boolean calm = entityHost.calm.prevails();
-    if (!calm && !remembered && !(partlyRemembered && entityHost.calm.prevailsButForOne())) {
+    if (!calm && !remembered && !(partlyRemembered && entityHost.calm.prevailsButForAFew())) {
       stayDown(Dormant.IN_DOUBT, Plain.UNSURE);
       entityHost.rpc.soon(then);
       return;
@@ -308,6 +308,10 @@ abstract class KeptName extends ActivationRecord {
         };
     // What a majority remembers runs again however long a home is away, so none is waited for.
     Set<String> dispensable = entityHost.calm.dispensable();
+    if (!remembered && dispensable.size() > 1) {
+      entityHost.ledgerClient.readLastCopies(name(), dispensable, conclude);
+      return;
+    }
     entityHost.ledgerClient.read(
         name(),
         remembered ? entityHost.calm::missedNames : () -> dispensable,

@@ -222,6 +222,24 @@ final class LedgerClient {
         lastStart(shard, name).thenCombine(ledger.lastStop(shard, name, away), History::new), then);
   }
 
+  /**
+   * The same with two members {@code away} and no disk lost. The only copy in reach of a stop, or
+   * of the removal of a start, may then lie with a stand-in. It tells only of a start that stands.
+   */
+  void readLastCopies(String name, Set<String> away, Consumer<Optional<History>> then) {
+    int shard = shardOf(name);
+    await(
+        lastStart(shard, name)
+            .thenCompose(
+                started ->
+                    ledger
+                        .stillHasStart(shard, name, started)
+                        .thenCombine(
+                            ledger.lastStopAmongTheRest(shard, name, away),
+                            (stands, stopped) -> new History(stands ? started : 0, stopped))),
+        then);
+  }
+
   /** The cheaper half of {@link #read}, for a process that is known not to have been stopped. */
   void readStart(String name, Consumer<Optional<History>> then) {
     await(lastStart(shardOf(name), name).thenApply(started -> new History(started, 0)), then);

@@ -2,6 +2,7 @@ package dev.troupe.names.runtime;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.stream.Collectors.toMap;
 
 import dev.troupe.cluster.view.Shards;
 import dev.troupe.names.keeping.EntityLedger;
@@ -40,6 +41,7 @@ public final class StateLedger implements EntityLedger {
   private final IntSupplier shards;
   private final Map<Integer, String> startsKeys = new ConcurrentHashMap<>();
   private final Map<Integer, String> stopsKeys = new ConcurrentHashMap<>();
+  private final Map<Integer, SharedRead<Map<String, Long>>> allStops = new ConcurrentHashMap<>();
 
   /** {@code shards} tells how many the cluster has, and is not asked before that is known. */
   public StateLedger(State state, IntSupplier shards) {
@@ -99,6 +101,28 @@ public final class StateLedger implements EntityLedger {
   }
 
   @Override
+  public CompletionStage<Long> lastStopAmongTheRest(int shard, String name, Set<String> away) {
+    List<String> homes = state.homes(stopsKey(shard));
+    if (homes.stream().filter(home -> !away.contains(home)).count() > homes.size() / 2) {
+      return lastStop(shard, name, away);
+    }
+    return allStops
+        .computeIfAbsent(shard, _ -> new SharedRead<>(() -> readAllStops(shard)))
+        .next()
+        .thenApply(stops -> stops.getOrDefault(name, 0L));
+  }
+
+  /** Only an agreed read asks the stand-ins, and that is of a whole set. */
+  private CompletableFuture<Map<String, Long>> readAllStops(int shard) {
+    return set(state, stopsKey(shard))
+        .readAgreed()
+        .thenApply(
+            all ->
+                all.value().stream()
+                    .collect(toMap(StateLedger::nameIn, StateLedger::stampIn, Math::max)));
+  }
+
+  @Override
   public CompletionStage<List<String>> list(int shard) {
     SharedSet<String> set = set(state, startsKey(shard));
     return set.page(PAGE).thenCompose(page -> readOn(set, page, new ArrayList<>()));
@@ -147,7 +171,7 @@ public final class StateLedger implements EntityLedger {
                 if (!nameIn(element).equals(name)) {
                   return completedFuture(found);
                 }
-                found.add(HexFormat.fromHexDigitsToLong(element, name.length(), element.length()));
+                found.add(stampIn(element));
               }
               return page.more()
                   ? stamps(set, name, found.getLast(), found)
@@ -169,6 +193,11 @@ public final class StateLedger implements EntityLedger {
 
   private static String nameIn(String element) {
     return element.substring(0, element.length() - STAMP_LENGTH);
+  }
+
+  private static long stampIn(String element) {
+    return HexFormat.fromHexDigitsToLong(
+        element, element.length() - STAMP_LENGTH, element.length());
   }
 
   private static SharedSet<String> set(State state, String key) {

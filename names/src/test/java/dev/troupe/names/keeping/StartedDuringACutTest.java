@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.cluster.simulation.Network.Damage;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.NameUnavailableException;
 import dev.troupe.names.Placement;
@@ -15,6 +14,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * N34. Rooms run on n0, which dies before a cut heals. Of the four replicas that are left, two are
@@ -65,8 +66,9 @@ class StartedDuringACutTest {
     assertThat(starts).isEqualTo(2 * ROOMS);
   }
 
-  @Test
-  void thoseThatWereStoppedOrHaveEndedDuringItDoNot() {
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "0 1", "0 2", "1 2"})
+  void thoseThatWereStoppedOrHaveEndedDuringItDoNot(String dead) {
     startRooms();
     Damage cut = cutOffTwoNodes();
     for (int id = 0; id < ROOMS; id += 2) {
@@ -75,7 +77,7 @@ class StartedDuringACutTest {
       cluster.run(0, _ -> next.send("end"));
     }
     cluster.simulation().runFor(ofSeconds(2));
-    cluster.machine(0).kill();
+    Stream.of(dead.split(" ", -1)).forEach(node -> cluster.machine(Integer.parseInt(node)).kill());
     cut.heal();
     cluster.simulation().runFor(ofSeconds(30));
 
@@ -117,7 +119,6 @@ class StartedDuringACutTest {
 
   /** Three replicas of five are left, which is a quorum. */
   @Test
-  @KnownBug("N34")
   void thoseThatWereStartedDuringTheCutRunAgainThoughTwoNodesDie() {
     Damage cut = cutOffTwoNodes();
     startRooms();
