@@ -20,11 +20,9 @@ Stored values, topics, groups and factories are declared with a `Class`. A progr
 The first form of the rule refused such pids too. That broke eight of the project's own tests, which send a bare pid that takes no collection, as many programs will. Refusing only the generic reply would fail on another node alone, and in the receiver.
 So a call whose request is its bare pid now fails at a generic reply, in the caller and on any node (`UntypedRecipients`). `BareCollectionsTest#norDoesACallerWhoseRequestIsItsBarePid` was marked, and passes.
 
-**What stays unchecked** is the bare pid of a *process* that itself takes collections. A lambda does not show what it takes, so only refusing every bare pid would find it. The manual has it under the limit that a name's message type is not checked between nodes.
+**The bare pid of a process** that itself takes collections was the last gap. A lambda does not show what it takes, and refusing every generic message to such a process would hit senders that have its pid from a typed field. So the rule is on the one copy: a pid that comes from another node to a name's holder as a whole message refuses generic messages, as an entity's pid does (`RemotePid.Unchecked`). The sender of the reply gets the error, which says what to do. If it passes the pid on in a record, that field's type vouches for it, as a cast would.
 
-**Test.** `BareCollectionsTest` has the calls and the refusals, and `TypeArgumentsTest` the marks. The marked `aHolderNeverGetsElementsOfAnotherType` now also demands the refusal.
+**Test.** `BareCollectionsTest` has the calls and the refusals, and `TypeArgumentsTest` the marks. The marked `aHolderNeverGetsElementsOfAnotherType` now also demands the refusal, and so does `norDoesAProcessThatSendsItsOwnBarePid`.
 
 **Cost.** Twenty bytes for a field with a mark. A call takes one more reference, and walks through a reply that is a collection. An interface within a marked pid's type needs a `@TypeName` to be renamed.
-A send by name looks its class up in a `ClassValue`. Programs that sent such messages by name must wrap them.
-
-**Still open.** What is left is a known issue, and `BareCollectionsTest#norDoesAProcessThatSendsItsOwnBarePid` is marked for it.
+A send by name looks its class up in a `ClassValue`. Programs that sent such messages by name must wrap them. So must one that answers such a bare pid with a collection, which 0.1.0 allowed.

@@ -1,5 +1,7 @@
 package dev.troupe.cluster.remote;
 
+import dev.troupe.process.message.Traced;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,4 +11,18 @@ import org.jspecify.annotations.Nullable;
  */
 record Decoded(@Nullable Object message, int weight) {
   static final Decoded UNREADABLE = new Decoded(null, 0);
+
+  /** Whether it is nothing but the pid of another node's process. A call checks its own reply. */
+  boolean isBarePid() {
+    return message != null
+        && Traced.unwrap(message) instanceof RemotePid<?> pid
+        && !(pid instanceof RemotePid.ForReply);
+  }
+
+  /** Only for a bare pid. */
+  Decoded asUnchecked() {
+    Object pid =
+        new RemotePid.Unchecked<>((RemotePid<?>) Traced.unwrap(Objects.requireNonNull(message)));
+    return new Decoded(message instanceof Traced it ? new Traced(pid, it.trace()) : pid, weight);
+  }
 }

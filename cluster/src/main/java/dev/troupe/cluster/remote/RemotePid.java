@@ -39,6 +39,16 @@ sealed class RemotePid<M> extends AnyPid<M> {
     }
   }
 
+  /**
+   * One that has come to a name as a whole message, so that nothing has checked what it takes. It
+   * equals the plain one.
+   */
+  static final class Unchecked<M> extends RemotePid<M> {
+    Unchecked(RemotePid<?> plain) {
+      super(plain.peer, plain.node(), plain.number());
+    }
+  }
+
   final Peer peer;
 
   private final NodeId node;

@@ -142,7 +142,9 @@ final class Session implements Receiver, HeldFrames.Owner {
       Addressing addressing = Envelope.addressingOf(first);
       long sender = addressing == Addressing.BY_PID ? first : addresses.readVarint();
       Decoded decoded = valueLength <= DECODED_AT_ONCE_BYTES ? decode(value, true, weight) : null;
-      if (decoded != null && held.isEmpty()) {
+      if (decoded != null && decoded.isBarePid()) {
+        holdBarePid(addressing, sender, decoded);
+      } else if (decoded != null && held.isEmpty()) {
         deliver(addressing, sender, decoded);
       } else {
         byte[] copy =
@@ -152,6 +154,14 @@ final class Session implements Receiver, HeldFrames.Owner {
     }
     value.release();
     addresses.release();
+  }
+
+  /** A name's holder gets a copy of its own. Usually nothing is held, and it passes at once. */
+  private void holdBarePid(Addressing addressing, long sender, Decoded pid) {
+    for (long receiver : readReceivers()) {
+      Decoded own = peers.engine.isNamed(peers.local(receiver)) ? pid.asUnchecked() : pid;
+      held.add(addressing, sender, new long[] {receiver}, null, own);
+    }
   }
 
   private boolean isTakenByThePorter(Decoded decoded) {

@@ -27,6 +27,9 @@ public interface RemotingEngine extends DeliveryEngine, MessagingEngine {
   /** See {@link HostingEngine#setPorter}. */
   Porter porter();
 
+  /** Whether a local process gets messages under any cluster-wide name. */
+  boolean isNamed(Pid<?> local);
+
   /** Whether a local process gets messages under this cluster-wide name. */
   boolean holds(Pid<?> local, String name);
 }
