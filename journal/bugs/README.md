@@ -153,7 +153,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [N31](N31-a-dead-process-stops-and-starts-others.md). A dead process can still stop and start kept processes, launch others, and publish to a group
 - [N32](N32-offers-overflow-a-mailbox.md). Offers overflow a mailbox, behind a send by name or by their weight
 - [N33](N33-offers-to-many-processes-fill-a-node.md). Offers to many slow processes of another node fill its budget
-- [N34](N34-a-process-started-during-a-cut-stays-down.md). A kept process that was started during a partition stays down if its node dies before the heal (*open*)
+- [N34](N34-a-process-started-during-a-cut-stays-down.md). A kept process that was started during a partition stays down if its node dies before the heal
 - [N35](N35-fetches-of-many-signals-fill-the-heap.md). When many watched senders end together, their fetches fill their node's heap
 - [N36](N36-a-dead-process-changes-groups-and-subscriptions.md). A dead process can still change the groups and subscriptions of others
 - [N37](N37-one-offer-each-fills-a-node.md). One offer each to many busy processes fills their node (*open*)
@@ -605,7 +605,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [C910](C910-a-salting-constructor-passes-the-read-back.md). A value that reads differently each time is stored
 - [S911](S911-homes-never-agree-on-unequal-readings.md). An agreed read always fails if two readings of a value are not equal
 - [S912](S912-equals-hides-a-change.md). A subscriber misses a change that `equals` overlooks
-- [C913](C913-a-widened-reply-has-the-old-numbers.md). A widened reply arrives with numbers of the old width (*open*)
+- [C913](C913-a-widened-reply-has-the-old-numbers.md). A widened reply arrives with numbers of the old width
 - [C1360](C1360-a-sorted-map-loses-its-comparator.md). A sorted map within a Kotlin class loses its comparator
 - [S920](S920-a-fence-takes-the-other-value-of-a-place.md). An entity's fence takes the other value of a shared place
 - [C921](C921-an-added-value-class-makes-a-record-unreadable.md). An added value class makes a Java record's values unreadable
@@ -838,7 +838,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2585](D2585-a-withdrawal-on-full-disks.md). A withdrawal on full disks makes its topic unreadable
 - [D2586](D2586-recover-moved-comes-too-late.md). `recover --moved` has no effect if most voters stay on their machines (*open*)
 - [D2587](D2587-the-initial-value-erases-newer-fields.md). Committing a record's initial value erases a newer version's fields
-- [R2588](R2588-offers-overflow-a-tiny-mailbox.md). Concurrent offers overflow a very small mailbox (*open*)
+- [R2588](R2588-offers-overflow-a-tiny-mailbox.md). Concurrent offers overflow a very small mailbox
 - [C2590](C2590-old-code-cannot-remove-a-newer-entry.md). After a rollback, an entry with a newer field cannot be removed
 - [W2591](W2591-the-demo-shows-a-quiet-room-as-lost.md). The demo shows a quiet room as lost
 - [W2593](W2593-a-retried-edit-is-checked-again.md). A retried edit is checked again, and can be refused although it stands

@@ -2,11 +2,11 @@
 import time
 from rig import beside, library
 
-FINDS = ["exit-drops-a-backlog"]
+FINDS = ["exit-drops-a-backlog", "offers-overflow-a-small-mailbox"]
 
 
 class Rig(library.Rig):
-    sources, main = beside(__file__, "Backlog.java"), "Backlog"
+    sources, main = beside(__file__, "Backlog.java", "Bounds.java"), "Backlog"
 
 
 def exit_drops_a_backlog(r, control):
@@ -34,3 +34,12 @@ def exit_drops_a_backlog(r, control):
     for id in shapes:
         print(f"{id}: {len(done[id])} of {sent[id]} jobs were done,", "in order" if done[id] == sorted(set(done[id])) else "NOT in order")
     return any(done[id] != list(range(sent[id])) for id in shapes)
+
+
+def offers_overflow_a_small_mailbox(r, control):
+    """With no fault, threads offer to a local process whose mailbox takes 4 to 16 messages. In the control one thread does."""
+    r.app, r.flags = "Bounds", ["-Xmx512m", "-XX:ActiveProcessorCount=3"]
+    n1, *_ = r.up(3)
+    ends = {limit: n1("local", limit, 1 if control else 200, 8) for limit in (4, 6, 8, 16)}
+    print(ends)
+    return any("OVERFLOW" in it for it in ends.values())

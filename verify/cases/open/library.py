@@ -2,23 +2,15 @@
 import time
 from rig import beside, library
 
-FINDS = ["offers-overflow-a-small-mailbox", "history-crowd"]
+FINDS = ["history-crowd"]
 
 
 class Rig(library.Rig):
-    sources = beside(__file__, "Bounds.java", "Pages.java")
+    sources = beside(__file__, "Pages.java")
 
     def begin(r, app, nodes, *flags):
         r.app, r.flags = app, ["-XX:ActiveProcessorCount=2", "-Xmx512m", *flags]
         return r.up(nodes)
-
-
-def offers_overflow_a_small_mailbox(r, control):
-    """With no fault, threads offer to a local process whose mailbox takes 4 to 16 messages. In the control one thread does."""
-    n1, *_ = r.begin("Bounds", 3, "-XX:ActiveProcessorCount=3")
-    ends = {limit: n1("local", limit, 1 if control else 200, 8) for limit in (4, 6, 8, 16)}
-    print(ends)
-    return any("OVERFLOW" in it for it in ends.values())
 
 
 def history_crowd(r, control):

@@ -9,6 +9,7 @@ import dev.troupe.process.message.Traced;
 import dev.troupe.process.schedule.Rank;
 import dev.troupe.process.schedule.TaskThread;
 import dev.troupe.process.schedule.WorkDate;
+import dev.troupe.process.spi.Addressing;
 import dev.troupe.process.spi.MailboxTask;
 import dev.troupe.process.spi.TrackedMessage;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,13 @@ final class MailboxEntry {
           default -> Rank.next();
         };
     return new MailboxEntry(notice, 0, rank, WorkDate.NONE);
+  }
+
+  /** Before anybody else has it. Returns this. */
+  MailboxEntry addressed(Addressing addressing) {
+    isByName = addressing != Addressing.BY_PID;
+    isInherited = addressing == Addressing.INHERITED;
+    return this;
   }
 
   /** What it adds to the node's budget, if it counts at all. */

@@ -27,13 +27,6 @@ class OpenBugsTest {
   }
 
   @Test
-  @Cores(3)
-  @KnownBug(value = "R2588", race = true)
-  void offersOverflowNoSmallMailbox() {
-    assertPasses("open/offers-overflow-a-small-mailbox");
-  }
-
-  @Test
   @Cores(2)
   @KnownBug(value = "D2151", race = true)
   void aCrowdThatReadsAHugeMessageEndsNoStream() {
