@@ -34,4 +34,6 @@
 
 **Considered, not built.** Without the flag, Spring interrupts the jobs before it waits. A node that simply waited would spend the whole limit on a job that runs until it is interrupted.
 
+**Tried, and undone.** The node ended such a pool itself before it closed, if the pool had already stopped taking jobs. But a `ThreadPoolTaskExecutor` takes jobs until it is destroyed, unless it has `strictEarlyShutdown`, so the test still failed. To end it regardless takes it from every `onStop`. And the JDK interrupts a pool's jobs only by shutting it down.
+
 **Test.** `StarterTest#aJobThatItsPoolInterruptsInVainAndThenWaitsForKeepsTheNode`, which is marked too. On real nodes it is the case `spring/spring-limit-alone-loses-node`.

@@ -23,3 +23,5 @@ After 3.5 s from the end, or at a failure, watchers get `NAME_LOST`. That deadli
 **Cost.** Such a `Down` comes one durable write later, and two if the entity ends at its first message. With fewer than three nodes in reach, every such end is signalled as `NAME_LOST`.
 
 **Still open.** What is left is a known issue, and `ConfirmedEndsTest#oneThatEndsJustAfterItsNodeIsCutOffDoesNotRunAgain` is marked for it.
+
+**Why no attempt can pass it.** Take two runs in which the node is cut off at the same moment. In one the entity calls `self.stop()` 100 ms later, and in the other it does not. The larger side gets the same messages in both, and must start the entity in the second. Storing the end before `onStop` changes nothing, since the cut-off node can store nothing. It could tell of the end after the heal, but by then the successor has run, and may have been used. A kind with `withStartOnDemand` is spared, since only a use starts it.

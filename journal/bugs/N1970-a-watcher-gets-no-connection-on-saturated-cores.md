@@ -15,3 +15,11 @@
 **Test.** `OrderStoriesTest#aWarningThatCameLateHidesNoTrueReasonOnceTheStreamHasCaughtUp` failed without the fix. The tests of N412's deadline pass unchanged, as did 150 fresh seeds each of `node` (from 486690332327) and `stack` (from 695572548684).
 
 **Still open.** What is left is a known issue, and `OrderStoriesTest#norDoesAStallThatEndsNoStream` is marked for it.
+
+**Options for the rest,** worked out and not built. The true signal may leave 3.5 s after the end, and a stall of 1.49 s and a new connection bring it past 5 s.
+
+| Option | Why it fails |
+| --- | --- |
+| Give the last sends 3 s in place of 3.5 | They would no longer outlast the lease of a holder that has just died. One fault would lose a message, where now it takes two to blur a reason |
+| Put the reason into the warning | It is not known then: `NORMAL` becomes `SENDS_DROPPED` if a look-up fails later. And a last message to the watcher may be in the stalled stream, which a true reason must not overtake |
+| The same, and drop what comes after the stand-in | It loses a message that now arrives late, and still says `SENDS_DROPPED` where all was delivered |

@@ -13,3 +13,5 @@
 **Test.** `ReminderStoriesTest#aDelayIsNotLengthenedByAClockThatIsSetBackButATimeOfDayIs`, and the marked `#andThoseComeOnTime`.
 
 **Cost.** None.
+
+**Another way,** worked out and not built. Each node could remember its own clock's step, and reckon a delay that seems to begin in the future by the clock as it was. That is right if all clocks were wrong by the same amount. But if this node's was further ahead than the setter's, the reminder comes early by the difference, which is a wrong answer in place of a delay. Only a seat's steady clock at the commit is sure, and neither the index nor the waking of an entity carries such a time.

@@ -15,3 +15,5 @@ A second attempt ended the process instead, if something had combined the future
 **Cost.** Only that entity hangs. Nothing is lost.
 
 **Also open.** A save that its handler joins is written at once, so a later throw does not undo it.
+
+**Other ways,** worked out and not built. `allOf` is static and reads its arguments' private fields, so no subclass sees it. To learn whether the blocked thread waits for a dependant of the save, one must walk the JDK's private stack of completions with `Unsafe`, which is due for removal, and that still misses `thenAccept(own::complete)`. If `save` returned a `CompletionStage`, its `toCompletableFuture()` could begin the write. But that breaks every program of 0.1.0 that joins a save, and commits half of a handler that only combines its save.

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.protocol.NamesProtocol;
@@ -93,6 +94,20 @@ class TriesTest {
     assertThat(down).isNotDone();
     cluster.simulation().runFor(ofSeconds(8));
     assertThat(down).isCompletedWithValue(how.equals("loop") ? Reason.KILLED : Kept.UNFINISHED);
+  }
+
+  @Test
+  @KnownBug("N3030")
+  void aMessageHasItsFateInTimeBesideALongPoll() {
+    send(0, "poll", ofMillis(100));
+    var _ = cluster.node(1).drain();
+
+    for (int step = 0; !down.isDone(); step++) {
+      send(0, "job " + step, ofMillis(100));
+      if (step >= 149 && !down.isDone()) {
+        assertThat(events.contains("job " + (step - 149))).as("handled within 15 s").isTrue();
+      }
+    }
   }
 
   @Test
