@@ -15,7 +15,7 @@ Five seats lie 2 + 2 + 1 in three zones, with one home in each. The *spread* of 
 | Never acknowledge a narrower set | Two dead seats, or one zone, would stop the group. The promise is that it works |
 | Also demand 2 + 2 while a zone is away | A fourth copy for a third of the shards, on survivors that are overloaded. The other two thirds cannot have it anyway |
 
-Six of the ten pairs of slow seats make a commit wait for the quicker of the two. It waits until one has *failed*: answered nothing or declined for 500 ms, or 3 s behind. [Since D2664](bugs/D2664-a-short-pause-makes-commits-narrow.md), silence takes 3 s too, unless it is that of a whole zone. Silence does not count while most seats are silent, or a pause of all would let narrow commits through. A seat that declines once has not failed, or each new view would let narrow commits through. When a zone dies silently, commits so wait 500 ms where they waited 100. A hedge around the lone home costs two of the budget, together or not at all.
+Six of the ten pairs of slow seats make a commit wait for the quicker of the two. It waits until one has *failed*: answered nothing or declined for 500 ms, or 3 s behind. [Since D2664](bugs/D2664-a-short-pause-makes-commits-narrow.md), silence takes 3 s too. Silence does not count while most seats are silent, or a pause of all would let narrow commits through. A seat that declines once has not failed, or each new view would let narrow commits through. When a zone dies silently, commits so wait 3 s where they waited 100 ms. A hedge around the lone home costs two of the budget, together or not at all.
 
 A spare drops a block only when all three homes have it, and a seat is dropped only when the homes are whole. So a spread never shrinks, and an heir never counts for what it lacks.
 

@@ -6,10 +6,10 @@
 
 **Cause.** A seat counted as failed after half a second of silence, and with two failed a commit took any three disks. That time was chosen for a zone that dies silently.
 
-**Fix.** Only silence that looks like a lost zone is still believed after half a second: the silent seats share a zone, and no node of it answers. Otherwise a commit that needs one of them waits until it answers, its stream ends, or three seconds have passed.
+**Fix.** A commit that needs a silent seat for its spread waits until that answers, its stream ends, or three seconds have passed. That holds for a whole zone too.
 
-**Test.** `SpreadJudgeTest#andWhenTwoNodesPauseForTwoSeconds`, `butCommitsDoNotWaitSoLongForAZoneThatFallsSilent`, and the case `narrow-commit`.
+**Test.** `SpreadJudgeTest#andWhenTwoNodesPauseForTwoSeconds` and `aPauseOfAWholeZoneMakesNoCommitNarrow`, and the cases `narrow-commit` and `paused-zone`.
 
-**Cost.** Two seats of a group that fall silent together can stop its commits for up to three seconds, where it was half of one. So can a pause beside a dead node. One death, or one lost zone, costs what it did. A commit on the three homes does no more work.
+**Cost.** A zone that dies silently, or two seats of a group that fall silent together, stop commits once for three seconds, where it was half of one. So can a pause beside a dead node. No commit fails for that: `butNoCommitFailsForAZoneThatFallsSilent`. One death, or a zone whose connections are closed, costs what it did. A commit on the three homes does no more work.
 
-**What is left.** A pause of a whole zone cannot be told from its loss, so commits are then narrow until it is back. In a cluster of five, one zone is a single node. Two zones can give a wide set only to the third of the groups that have two seats in each. For the others the choice is to wait three seconds after every silent loss of a zone, or to write narrowly. `SpreadJudgeTest#aPauseOfAWholeZoneMakesNoCommitNarrow` is marked, and contradicts `butCommitsDoNotWaitSoLongForAZoneThatFallsSilent` for as long as a group has five seats.
+**What lost.** The first fix still believed a whole zone's silence after half a second, to keep that short stop. But a zone's pause cannot be told from its loss, and in a cluster of five one zone is a single node. Two zones give a wide set only to the third of the groups that have two seats in each, so the others must wait or write narrowly. A fault may cost time and never data, and the lost zone's own rooms wait longer than that for their leases.

@@ -871,8 +871,8 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2660](D2660-a-power-cut-passes-for-a-store-put-back.md). After a power cut, a sound store passes for one that was put back
 - [D2661](D2661-a-short-volume-sets-a-store-aside.md). A short volume or a changed label sets a whole store aside
 - [D2662](D2662-a-post-without-a-sound-copy-is-lost-silently.md). A post without a sound copy is lost, and no loss is recorded
-- [D2663](D2663-saves-from-a-cut-stay-in-too-few-zones.md). Saves from a short cut stay in too few zones (*open*)
-- [D2664](D2664-a-short-pause-makes-commits-narrow.md). A short pause of two nodes makes commits narrow (*open*)
+- [D2663](D2663-saves-from-a-cut-stay-in-too-few-zones.md). Saves from a short cut stay in too few zones
+- [D2664](D2664-a-short-pause-makes-commits-narrow.md). A short pause of two nodes makes commits narrow
 - [S2576](S2576-an-erased-early-post-comes-back.md). A post that an erasure found expired can come back
 - [S2850](S2850-a-former-seat-brings-an-erased-post-back.md). A former seat brings back a post that an erasure found expired
 - [R2730](R2730-a-node-without-cores-yields-late-and-for-good.md). A node that lacks cores yields late, slowly and for good

@@ -38,6 +38,11 @@ final class Handback {
     void accept(List<Bytes> untold, List<Bytes> unfinished, boolean isHeard);
   }
 
+  interface Progress {
+    /** All homes have a name's blocks up to an offset. This spare's head ends at {@code last}. */
+    void accept(Bytes name, long through, long last);
+  }
+
   private record Head(SeatEntry entry, Chain chain) {}
 
   private record Page(List<Head> heads, List<Bytes> unread) {}
@@ -45,6 +50,7 @@ final class Handback {
   private final ShardWork work;
   private final Transfers transfers;
   private final List<Bytes> names;
+  private final Progress progress;
   private final Done done;
   private Page page = new Page(List.of(), List.of());
 
@@ -55,10 +61,11 @@ final class Handback {
   private boolean isHeard = true;
   private boolean haveAllAnswered = true;
 
-  Handback(ShardWork work, Transfers transfers, List<Bytes> names, Done done) {
+  Handback(ShardWork work, Transfers transfers, List<Bytes> names, Progress progress, Done done) {
     this.work = work;
     this.transfers = transfers;
     this.names = names;
+    this.progress = progress;
     this.done = done;
   }
 
@@ -159,6 +166,7 @@ final class Handback {
     List<Bytes> left = new ArrayList<>();
     for (int i = 0; i < needless.length; i++) {
       Head head = page.heads().get(i);
+      progress.accept(head.entry().name(), needless[i], head.chain().newest().last());
       if (needless[i] < head.chain().newest().after()) {
         left.add(head.entry().name());
       }

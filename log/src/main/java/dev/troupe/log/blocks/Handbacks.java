@@ -8,19 +8,22 @@ import dev.troupe.log.time.Transfers;
 import dev.troupe.process.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
  * Gives a {@link Handback} to the names of which this node has blocks as a spare. It goes through a
  * shard's names in order, a page at a time.
+ *
+ * <p><b>Invariant:</b> while all homes are in reach, it {@linkplain #isWidening says so} as long as
+ * they lack a commit that may lie in too few zones. It cannot tell which do. So it suspects all
+ * that it has of a shard when a holder tells of one, and whenever such a word may have been lost.
  */
 final class Handbacks {
   private static final int NAMES_A_PAGE = 64;
@@ -57,7 +60,7 @@ final class Handbacks {
     return shardsLeft;
   }
 
-  /** Whether homes that are back have yet to get commits that lie in too few zones. Thread-safe. */
+  /** Whether homes in reach have yet to get commits that may lie in too few zones. Thread-safe. */
   boolean isWidening() {
     return isWidening;
   }
@@ -74,6 +77,26 @@ final class Handbacks {
       makeDue(shard);
       startMore();
     }
+  }
+
+  /** Some of what it has of a shard by now may lie in too few zones. */
+  void suspect(int number) {
+    if (shards.get(number) instanceof Shard shard) {
+      shard.isSuspect = true;
+      isWidening |= isWidening(shard);
+    }
+  }
+
+  void suspectAll() {
+    shards.keySet().forEach(this::suspect);
+  }
+
+  private boolean isWidening(Shard shard) {
+    return (shard.isSuspect || !shard.narrow.isEmpty()) && absentHomes(shard).isEmpty();
+  }
+
+  private List<Roster.Seat> absentHomes(Shard shard) {
+    return questions.absentFrom(seats.roster(shard.number).homes());
   }
 
   private Shard shard(int number) {
@@ -105,7 +128,7 @@ final class Handbacks {
       makeDue(shard);
     }
     startMore();
-    isWidening = shards.values().stream().anyMatch(it -> !it.narrow.isEmpty());
+    isWidening = shards.values().stream().anyMatch(this::isWidening);
     isRoundDue = false;
     beginRoundLater();
   }
@@ -121,6 +144,7 @@ final class Handbacks {
         isWidening &= !shards.isEmpty();
       } else {
         noteAbsentHomes(shard);
+        shard.noteSuspects();
         if (!shard.lastOffers.isEmpty()) {
           start(shard, shard.lastOffers);
         } else if (shard.absent.isEmpty() && !shard.now.isEmpty()) {
@@ -135,7 +159,7 @@ final class Handbacks {
    * home that it stood in for may know nothing of that. So it offers those names once more.
    */
   private void noteAbsentHomes(Shard shard) {
-    List<Roster.Seat> absent = questions.absentFrom(seats.roster(shard.number).homes());
+    List<Roster.Seat> absent = absentHomes(shard);
     if (absent.isEmpty()) {
       shard.lastOffers.clear();
     } else if (!shard.absent.containsAll(absent)) {
@@ -143,25 +167,6 @@ final class Handbacks {
       shard.lastOffers.addAll(shard.later);
     }
     shard.absent = absent;
-    noteNarrowCommits(shard);
-  }
-
-  private void noteNarrowCommits(Shard shard) {
-    if (!shard.absent.isEmpty()) {
-      Roster roster = seats.roster(shard.number);
-      int present = 0;
-      for (int position = 0; position < roster.counted(); position++) {
-        present |= questions.reaches(roster.seats().get(position).node()) ? 1 << position : 0;
-      }
-      shard.wasNarrow |=
-          roster.spreadOf(present) < roster.spreadOf((1 << roster.homes().size()) - 1);
-      shard.narrow.clear();
-    } else if (shard.wasNarrow) {
-      shard.narrow.addAll(shard.now);
-      shard.narrow.addAll(shard.later);
-      shard.wasNarrow = false;
-      isWidening = true;
-    }
   }
 
   private void start(Shard shard, NavigableSet<Bytes> from) {
@@ -182,11 +187,8 @@ final class Handbacks {
           }
           if (isHeard) {
             page.stream()
-                .filter(
-                    it ->
-                        shard.narrow.contains(it)
-                            && !untold.contains(it)
-                            && !unfinished.contains(it))
+                .filter(shard.narrow::containsKey)
+                .filter(it -> !untold.contains(it) && !unfinished.contains(it))
                 .forEach(shard.narrow::remove);
             due.add(shard);
           }
@@ -194,7 +196,7 @@ final class Handbacks {
         };
     Roster roster = seats.roster(shard.number);
     var work = new ShardWork(host, seats, store, questions, shard.number, roster);
-    new Handback(work, transfers, page, done).start();
+    new Handback(work, transfers, page, shard::onHomesHave, done).start();
   }
 
   private static final class Shard {
@@ -205,15 +207,37 @@ final class Handbacks {
     /** They are among the others too. */
     final NavigableSet<Bytes> lastOffers = new TreeSet<>();
 
-    /** Those that it had when the homes came back whose absence had made commits narrow. */
-    final Set<Bytes> narrow = new HashSet<>();
+    /** The suspected names, each with the offset up to which the homes must get its blocks. */
+    final Map<Bytes, Long> narrow = new HashMap<>();
 
-    boolean wasNarrow;
+    /** Whether all its names are to join those. */
+    boolean isSuspect;
+
     List<Roster.Seat> absent = List.of();
     boolean isRunning;
 
     Shard(int number) {
       this.number = number;
+    }
+
+    /** Only between its pages, when it has all its names at hand. */
+    void noteSuspects() {
+      if (isSuspect && absent.isEmpty()) {
+        now.forEach(it -> narrow.put(it, Long.MAX_VALUE));
+        later.forEach(it -> narrow.put(it, Long.MAX_VALUE));
+        isSuspect = false;
+      }
+    }
+
+    /** A busy name is cleared too, though a slow home always lacks its newest blocks. */
+    void onHomesHave(Bytes name, long through, long last) {
+      if (narrow.get(name) instanceof Long goal) {
+        if (through >= Math.min(goal, last)) {
+          narrow.remove(name);
+        } else {
+          narrow.put(name, Math.min(goal, last));
+        }
+      }
     }
   }
 }

@@ -13,29 +13,41 @@ import java.util.Map;
 import java.util.function.IntFunction;
 
 /**
- * Tells a seat that this node has committed without it, on only two disks or in too few zones. It
- * keeps trying while the seat is out of reach.
+ * Tells seats that this node has committed on only two disks or in too few zones: either those that
+ * lack such a commit, or the spares that are to bring it home. It keeps trying while a seat is out
+ * of reach.
  */
 final class MissingCopies {
   private final Host<LogMessage> host;
   private final IntFunction<Roster> rosters;
+  private final boolean areOwed;
   private final Map<NodeId, BitSet> untold = new LinkedHashMap<>();
+  private volatile boolean isTelling;
 
-  MissingCopies(Host<LogMessage> host, IntFunction<Roster> rosters) {
+  /** See {@link LogMessage.Missed} for {@code areOwed}. */
+  MissingCopies(Host<LogMessage> host, IntFunction<Roster> rosters, boolean areOwed) {
     this.host = host;
     this.rosters = rosters;
+    this.areOwed = areOwed;
   }
 
   void add(NodeId seat, int shard) {
-    if (untold.isEmpty()) {
+    if (!isTelling) {
+      isTelling = true;
       host.schedule(LogTiming.TELL_OF_MISSED, this::tellAll);
     }
     untold.computeIfAbsent(seat, _ -> new BitSet()).set(shard);
   }
 
+  /** Whether it has a word to send, or has sent one a moment ago. Thread-safe. */
+  boolean isTelling() {
+    return isTelling;
+  }
+
   private void tellAll() {
+    isTelling = !untold.isEmpty();
     untold.entrySet().removeIf(it -> tell(it.getKey(), it.getValue()));
-    if (!untold.isEmpty()) {
+    if (isTelling) {
       host.schedule(LogTiming.TELL_OF_MISSED, this::tellAll);
     }
   }
@@ -44,6 +56,6 @@ final class MissingCopies {
   private boolean tell(NodeId seat, BitSet shards) {
     List<Integer> held =
         shards.stream().filter(it -> rosters.apply(it).seatOf(seat).isPresent()).boxed().toList();
-    return held.isEmpty() || host.send(seat, Lane.LIVE, new LogMessage.Missed(held, false));
+    return held.isEmpty() || host.send(seat, Lane.LIVE, new LogMessage.Missed(held, areOwed));
   }
 }

@@ -102,15 +102,12 @@ final class SeatLink {
   /** Since when it has had its oldest request. A seat with a hung disk answers some others. */
   private long movedAt;
 
-  private long answeredAt;
-
   SeatLink(Host<LogMessage> host, SeatLinks all, Member peer) {
     this.host = host;
     this.all = all;
     node = peer.id();
     zone = peer.zone();
     window = new SeatWindow(host.nanoTime());
-    answeredAt = host.nanoTime();
   }
 
   void onEnded() {
@@ -125,7 +122,6 @@ final class SeatLink {
 
   void onAnswers(Answers answers) {
     int count = answers.all().size();
-    answeredAt = host.nanoTime();
     List<Ticket> tickets = takeAnswered(answers.first(), count);
     if (answers.first() == oldest) {
       movedAt = host.nanoTime();
@@ -199,7 +195,7 @@ final class SeatLink {
     sendSoon();
   }
 
-  /** What it is owed of a shard would die with this node. It is told so once on each stream. */
+  /** What this node knows of a shard's narrow commits would die with it. It says so once. */
   void warnOfOwed(int shard) {
     if (!warned.get(shard)
         && host.send(node, Lane.LIVE, new LogMessage.Missed(List.of(shard), true))) {
@@ -223,11 +219,6 @@ final class SeatLink {
   /** Whether it has answered its oldest request within so long, or has none. */
   boolean isMoving(long now, long withinNanos) {
     return oldest == Long.MAX_VALUE || now - movedAt < withinNanos;
-  }
-
-  /** For how long it has answered nothing, be it asked or not. */
-  long quietNanos(long now) {
-    return now - answeredAt;
   }
 
   /** How long a request may take: as long as its last one, or as its oldest has waited. */

@@ -91,7 +91,9 @@ public final class ThirdCopies {
   /** A holder's word. */
   public void onMissed(NodeId holder, Missed missed) {
     if (missed.areOwed()) {
-      owed.computeIfAbsent(holder, _ -> new HashSet<>()).addAll(missed.shards());
+      missed.shards().stream()
+          .filter(merges.seats::isHome)
+          .forEach(owed.computeIfAbsent(holder, _ -> new HashSet<>())::add);
     } else {
       doubtWhere(Set.copyOf(missed.shards())::contains);
     }

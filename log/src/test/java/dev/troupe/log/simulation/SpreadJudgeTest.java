@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.log.wire.Chain;
@@ -96,16 +95,16 @@ class SpreadJudgeTest extends RecordsStories {
     assertThat(narrow).isEmpty();
   }
 
-  /** D2664. */
+  /** D2664. They wait for it as for a pause, and go on before they would be given up. */
   @Test
-  void butCommitsDoNotWaitSoLongForAZoneThatFallsSilent() {
+  void butNoCommitFailsForAZoneThatFallsSilent() {
     List<HeldLog> logs = openOnNine();
 
     simulation.machines().stream()
         .filter(it -> it.zone().equals(cluster.machine(1).zone()))
         .forEach(it -> it.node().pause(ofSeconds(10)));
     logs.forEach(SpreadJudgeTest::append);
-    simulation.runFor(ofSeconds(1));
+    simulation.runFor(ofMillis(3_500));
 
     assertThat(logs).allMatch(it -> it.tip().last() == START + 1);
   }
@@ -132,40 +131,69 @@ class SpreadJudgeTest extends RecordsStories {
     assertThat(narrow).isEmpty();
   }
 
-  /** The price of the short wait for a zone that falls silent. */
-  @Test
-  @KnownBug("D2664")
-  void aPauseOfAWholeZoneMakesNoCommitNarrow() {
+  /** D2664. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_200, 2_000, 2_500})
+  void aPauseOfAWholeZoneMakesNoCommitNarrow(int millis) {
     List<HeldLog> logs = openOnNine();
     onAcknowledged = (id, last) -> judge(cluster.machine(0), "room/" + id, last);
 
-    List.of(1, 4, 7).forEach(node -> cluster.machine(node).node().pause(ofMillis(1_200)));
+    List.of(1, 4, 7).forEach(node -> cluster.machine(node).node().pause(ofMillis(millis)));
     logs.forEach(SpreadJudgeTest::append);
     simulation.runFor(ofSeconds(4));
 
+    assertThat(judged).isEqualTo(ROOMS);
     assertThat(narrow).isEmpty();
   }
 
-  /** It depends on whether the homes' disks or the spares' rounds come first. */
-  @Test
-  @KnownBug(value = "D2663", race = true)
-  void postsFromBesideHungDisksAreSpreadBeforeAllIsWellThoughTheirHolderHasDied() {
+  /** D2663. The disks go on at various moments of the spares' rounds. */
+  @ParameterizedTest
+  @CsvSource({"true, 12000", "true, 12300", "true, 12600", "false, 12000", "false, 12500"})
+  void postsFromBesideHungDisksAreSpreadBeforeAllIsWell(boolean holderDies, int millis) {
     List<HeldLog> logs = openOnNine();
-    long hangsUntil = simulation.now() + ofSeconds(12).toNanos();
-    List.of(1, 4, 7).forEach(node -> cluster.machine(node).hangDisk(ofSeconds(12)));
+    long hangsUntil = simulation.now() + ofMillis(millis).toNanos();
+    List.of(1, 4, 7).forEach(node -> cluster.machine(node).hangDisk(ofMillis(millis)));
     for (int round = 0; round < 3; round++) {
       logs.forEach(SpreadJudgeTest::append);
       simulation.runFor(ofSeconds(2));
     }
     List<Long> lasts = logs.stream().map(it -> it.tip().last()).toList();
+    assertThat(lasts).containsOnly(START + 3);
 
-    cluster.machine(0).crash();
-    cluster.machine(0).start();
+    if (holderDies) {
+      cluster.machine(0).crash();
+      cluster.machine(0).start();
+    }
     simulation.runUntil(ofSeconds(30), () -> simulation.now() > hangsUntil && isAllWell());
 
     IntStream.range(0, ROOMS)
         .forEach(it -> judge(cluster.machine(2), "room/r" + it, lasts.get(it)));
     assertThat(narrow).isEmpty();
+  }
+
+  /** D2663. Nothing is narrow beside one slow node, though its spares are never done. */
+  @Test
+  void allIsWellBesideOneSlowHomeAndAgainAfterASpareHasRestarted() {
+    List<HeldLog> logs = openOnNine();
+    Runnable post =
+        () -> {
+          logs.forEach(SpreadJudgeTest::append);
+          simulation.runFor(ofMillis(200));
+        };
+    link.starve(cluster.machine(1), ofMillis(150));
+    for (int round = 0; round < 25; round++) {
+      post.run();
+      assertThat(isAllWell()).isTrue();
+    }
+
+    cluster.machine(4).crash();
+    cluster.machine(4).start();
+    IntStream.range(0, 15).forEach(_ -> post.run());
+    for (int round = 0; round < 450 && !isAllWell(); round++) {
+      post.run();
+    }
+
+    assertThat(isAllWell()).isTrue();
   }
 
   private boolean isAllWell() {
