@@ -834,7 +834,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [N2573](N2573-a-restarted-node-gets-too-small-a-share.md). A restarted node gets a third of its share
 - [D2574](D2574-the-cache-crashes-on-another-cpu.md). The release's cache can crash a node on another CPU
 - [T2575](T2575-the-onset-of-a-surge-admits-too-much.md). The onset of a surge admits over a second of work
-- [D2582](D2582-damage-to-a-table-sets-a-store-aside.md). Damage to the table or the journal sets a whole store aside (*open*)
+- [D2582](D2582-damage-to-a-table-sets-a-store-aside.md). Damage to the table or the journal sets a whole store aside
 - [D2583](D2583-a-damaged-post-takes-its-neighbours.md). A damaged post takes its neighbours with it
 - [D2585](D2585-a-withdrawal-on-full-disks.md). A withdrawal on full disks makes its topic unreadable
 - [D2586](D2586-recover-moved-comes-too-late.md). `recover --moved` has no effect if most voters stay on their machines (*open*)

@@ -154,10 +154,7 @@ public final class Blocks {
       return old.last() > slot.top && file(slot, old);
     }
     if (old.hasRecords() && old.last() < newest.after()) {
-      byte[] row = LogLayout.written(LogLayout.put(ByteBuffer.allocate(old.weight()), old));
-      draft.put(LogLayout.strayKey(slot.shard, slot.name, old.end()), row);
-      slot.onKept(old);
-      slot.top = Math.max(slot.top, old.last());
+      keepAsStray(slot, old);
       return true;
     }
     if (!newest.hasRecords() && newest.end().equals(old.end())) {
@@ -166,8 +163,15 @@ public final class Blocks {
     return false;
   }
 
+  void keepAsStray(LogSlot slot, Block block) {
+    byte[] row = LogLayout.written(LogLayout.put(ByteBuffer.allocate(block.weight()), block));
+    draft.put(LogLayout.strayKey(slot.shard, slot.name, block.end()), row);
+    slot.onKept(block);
+    slot.top = Math.max(slot.top, block.last());
+  }
+
   /** Returns whether it has changed a row. */
-  private boolean file(LogSlot slot, Block block) {
+  boolean file(LogSlot slot, Block block) {
     boolean endsRun =
         slot.run.position() > 0
             && (slot.runLast != block.after() || slot.run.position() >= RUN_BYTES);
@@ -558,7 +562,7 @@ public final class Blocks {
     return block.count() > 0 && !block.hasRecords();
   }
 
-  private static boolean isOf(LogSlot slot, Epoch epoch) {
+  static boolean isOf(LogSlot slot, Epoch epoch) {
     return slot.entry.head().chain() instanceof Chain chain && chain.epoch().equals(epoch);
   }
 }

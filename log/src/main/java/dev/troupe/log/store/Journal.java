@@ -3,6 +3,7 @@ package dev.troupe.log.store;
 import dev.troupe.log.wire.Buffers;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.ClosedStore;
+import dev.troupe.state.disk.Remnants;
 import dev.troupe.state.disk.Segments;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.disk.StorageException;
@@ -132,6 +133,10 @@ final class Journal {
       onSegment.accept(segment, bytes);
       pages.addAll(JournalPage.findAll(segment, bytes, identity, files.sectorBytes()));
     }
+    return inOrder(pages, from);
+  }
+
+  private static List<JournalPage> inOrder(List<JournalPage> pages, long from) {
     pages.removeIf(page -> page.end() <= from);
     pages.sort(Comparator.comparingLong(JournalPage::first));
     return pages;
@@ -194,17 +199,52 @@ final class Journal {
     for (JournalPage page : found) {
       bytes = readChecked(page, page.segment() == segment ? bytes : files.read(page.segment()));
       segment = page.segment();
-      var in = ByteBuffer.wrap(bytes).position(page.offset() + JournalPage.HEADER_BYTES);
-      for (long number = page.first(); number < page.end(); number++) {
-        int shard = in.getShort();
-        if (replay.wants(number, shard)) {
-          replay.onChange(number, shard, LogLayout.bytes(in), LogLayout.bytes(in));
-        } else {
-          LogLayout.skipBytes(LogLayout.skipBytes(in));
-        }
-      }
+      replay(page, bytes, replay);
     }
     found = List.of();
+  }
+
+  private static void replay(JournalPage page, byte[] segment, Replay replay) {
+    var in = ByteBuffer.wrap(segment).position(page.offset() + JournalPage.HEADER_BYTES);
+    for (long number = page.first(); number < page.end(); number++) {
+      int shard = in.getShort();
+      if (replay.wants(number, shard)) {
+        replay.onChange(number, shard, LogLayout.bytes(in), LogLayout.bytes(in));
+      } else {
+        LogLayout.skipBytes(LogLayout.skipBytes(in));
+      }
+    }
+  }
+
+  /** Replays the whole pages of a damaged store, whichever are missing. Its row may be too. */
+  static void replayRemnants(Remnants remnants, int sectorBytes, Replay replay) {
+    List<byte[]> rows = new ArrayList<>();
+    byte[] key = LogLayout.journalKey();
+    remnants.scan(key, Arrays.copyOf(key, key.length + 1), (_, forms) -> rows.addAll(forms));
+    long identity = 0;
+    long from = 0;
+    for (byte[] row : rows) {
+      ByteBuffer in = LogLayout.open(row);
+      identity = in.getLong();
+      from = Math.max(from, in.getLong());
+    }
+    for (int segment : remnants.segments()) {
+      identity = identity != 0 ? identity : JournalPage.identityIn(remnants.readSegment(segment));
+    }
+    List<JournalPage> pages = new ArrayList<>();
+    for (int segment : remnants.segments()) {
+      pages.addAll(
+          JournalPage.findAll(segment, remnants.readSegment(segment), identity, sectorBytes));
+    }
+    byte[] bytes = {};
+    int segment = -1;
+    for (JournalPage page : inOrder(pages, from)) {
+      bytes = page.segment() == segment ? bytes : remnants.readSegment(page.segment());
+      segment = page.segment();
+      if (page.equals(JournalPage.find(segment, bytes, page.offset(), identity))) {
+        replay(page, bytes, replay);
+      }
+    }
   }
 
   /** The number of the first change that the opening has found, or of the next if none. */

@@ -55,6 +55,12 @@ record JournalPage(int segment, int offset, int length, long first, long end) {
     return found;
   }
 
+  /** That of the page with which a segment begins, or 0 unless that is whole. */
+  static long identityIn(byte[] segment) {
+    long identity = segment.length < HEADER_BYTES ? 0 : ByteBuffer.wrap(segment).getLong(IDENTITY);
+    return find(0, segment, 0, identity) == null ? 0 : identity;
+  }
+
   /** Null unless a whole page of that journal begins there. */
   static @Nullable JournalPage find(int segment, byte[] bytes, int at, long identity) {
     var in = ByteBuffer.wrap(bytes);

@@ -34,7 +34,8 @@ public final class OpenStore {
   final boolean hadShortVolumes;
 
   /**
-   * Reads the journal. It writes only if the changes that are not sealed do not fit its memory.
+   * Reads the journal. It writes only after damage, or if the changes that are not sealed do not
+   * fit its memory.
    *
    * @param seed a random number
    */
@@ -58,6 +59,7 @@ public final class OpenStore {
     }
     replay();
     stripes.forEach(Entries::mendShortVolumes);
+    Rescue.all(storage, this);
   }
 
   /** Whether the closed store in a folder was emptied, or replaced by an older one. */
@@ -120,6 +122,11 @@ public final class OpenStore {
   /** Returns once all rows that were written are synced. Any thread may call it. */
   public void syncRows() {
     table.sync();
+  }
+
+  /** Writes the drafts of all stripes. No other thread may use one meanwhile. */
+  void writeAll() {
+    stripes.forEach(Entries::writeDraft);
   }
 
   /** Seals all that is synced, and syncs the rows. No other thread may use a stripe meanwhile. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.troupe.log.store.Blocks.Gapped;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Detail;
+import dev.troupe.state.disk.Remnants;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -89,6 +90,18 @@ final class RunRows {
     }
     var _ = in.getPacked();
     return payloads.read(extent) instanceof ByteBuffer read ? RunOutline.join(in, read) : List.of();
+  }
+
+  /** Those of a run in a damaged store that are as they were written. */
+  static List<Block> soundBlocksOf(byte[] key, byte[] stored, Remnants remnants) {
+    var in = new PackedInput(stored, 0);
+    if (!(extentIn(in) instanceof Extent extent)) {
+      return plainBlocksIn(ByteBuffer.wrap(stored));
+    }
+    var _ = in.getPacked();
+    var bytes = ByteBuffer.wrap(remnants.readVolume(extent.volume(), extent.range()));
+    List<Block> all = RunOutline.join(in, bytes);
+    return extent.matches(bytes.array()) ? all : BlockSums.soundOf(key, all, extent, bytes);
   }
 
   /**

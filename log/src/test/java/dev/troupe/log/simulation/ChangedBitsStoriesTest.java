@@ -6,14 +6,15 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.log.runtime.Tip;
 import dev.troupe.state.disk.Segments;
 import dev.troupe.state.disk.Storage;
+import dev.troupe.state.disk.Table;
 import dev.troupe.state.disk.Volumes;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -122,9 +123,8 @@ class ChangedBitsStoriesTest extends RecordsStories {
     assertThat(lostRecords().isEmpty()).isEqualTo(!lacksThem);
   }
 
-  /** The posts lie in the volumes, which are sound on all three disks. */
+  /** D2582. The posts lie in the volumes, which are sound on all three disks. */
   @Test
-  @KnownBug("D2582")
   void aChangedPageInEachJournalLosesNoEarlierPost() {
     var _ = longLog();
     post(open(cluster.machine(0), "other"), 20, 1);
@@ -136,6 +136,33 @@ class ChangedBitsStoriesTest extends RecordsStories {
     SavingNode.acceptAnyLoss(simulation);
     simulation.runFor(ofSeconds(10));
 
+    Tip tip = open(cluster.machine(0), ID).tip();
+    assertThat(read(cluster.machine(0), tip)).isEqualTo(numbers(1, POSTS));
+  }
+
+  /** D2582. One has lost the room's head, and each of the others another of its runs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostRowsInEachTableLoseNoPost(boolean areRunning) {
+    var _ = longLog();
+    if (!areRunning) {
+      simulation.machines().forEach(Machine::crash);
+    }
+
+    for (int node = 0; node < 3; node++) {
+      LogDisk disk = LogDisk.of(cluster.machine(node));
+      byte kind = node == 0 ? (byte) 'h' : Table.PILED_UP;
+      List<byte[]> keys = new ArrayList<>();
+      disk.scan(new byte[] {kind}, new byte[] {(byte) (kind + 1)}, (key, _) -> keys.add(key));
+      disk.loseRow(node == 2 ? keys.getLast() : keys.getFirst());
+    }
+    simulation.machines().stream().filter(it -> !it.isRunning()).forEach(Machine::start);
+    simulation.runFor(ofSeconds(40));
+    SavingNode.acceptAnyLoss(simulation);
+    simulation.runFor(ofSeconds(10));
+
+    assertThat(simulation.machines())
+        .allMatch(it -> LogDisk.of(it).lastSetAside() == Storage.SetAside.AS_DAMAGED);
     Tip tip = open(cluster.machine(0), ID).tip();
     assertThat(read(cluster.machine(0), tip)).isEqualTo(numbers(1, POSTS));
   }

@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Function;
 
@@ -153,7 +154,7 @@ public final class DiskFaults {
               Machine machine = simulation.machine(member.name());
               return machine.isRunning()
                   && machine.node().id().equals(member.id())
-                  && LogDisk.of(machine).condition() == Condition.SOUND
+                  && LogDisk.of(machine).isSound()
                   && protocols.apply(machine.node()).shardsInRepair() == 0
                   && protocols.apply(machine.node()).settledView() >= view.number();
             });
@@ -176,7 +177,14 @@ public final class DiskFaults {
     if (!healed && (harm != Condition.DAMAGED || mayLose(machine))) {
       simulation.count("log disks " + harm);
       simulation.note("log disk " + harm, machine);
-      LogDisk.of(machine).become(harm);
+      LogDisk disk = LogDisk.of(machine);
+      var how = new SplittableRandom(disk.version());
+      if (harm == Condition.DAMAGED && how.nextBoolean()) {
+        simulation.count("log disks with slight damage");
+        disk.spoil(how.nextInt(6), how.nextInt(3), how);
+      } else {
+        disk.become(harm);
+      }
       simulation.after(
           Duration.ofMillis(simulation.random().nextInt(10_000)),
           () -> LogDisk.of(machine).become(Condition.SOUND));

@@ -40,6 +40,7 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
       new TreeMap<>(Arrays::compareUnsigned);
   private @Nullable Entries recovered;
   private long recoveredVersion;
+  private boolean isSpoilt;
   private long freeBytes = Long.MAX_VALUE;
   private long payloadBytesRead;
   private long rowBytesWritten;
@@ -70,9 +71,60 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
 
   @Override
   public Table open() {
+    check();
     var _ = super.open();
     written.clear();
     return new Cached();
+  }
+
+  /** So many rows and pages of its journal are lost. Its next use finds that out. */
+  public void spoil(int rows, int pages, RandomGenerator random) {
+    if (condition() != Condition.SOUND) {
+      return;
+    }
+    List<byte[]> keys = new ArrayList<>();
+    scan(new byte[0], new byte[] {Byte.MAX_VALUE}, (key, _) -> keys.add(key));
+    for (int i = 0; i < rows && !keys.isEmpty(); i++) {
+      loseRow(keys.get(random.nextInt(keys.size())));
+    }
+    Segments journal = super.segments();
+    List<Integer> segments = journal.list();
+    for (int i = 0; i < pages && !segments.isEmpty(); i++) {
+      int segment = segments.get(random.nextInt(segments.size()));
+      byte[] bytes = journal.read(segment);
+      if (bytes.length > 0) {
+        bytes[random.nextInt(bytes.length)] ^= 1;
+        journal.write(segment, 0, ByteBuffer.wrap(bytes));
+      }
+    }
+    isSpoilt = true;
+  }
+
+  /** The same for one row. */
+  void loseRow(byte[] key) {
+    var deletion = new TreeMap<byte[], byte @Nullable []>(Arrays::compareUnsigned);
+    deletion.put(key, null);
+    commit(deletion);
+    isSpoilt = true;
+  }
+
+  /** Whether it is neither failing nor spoilt. */
+  boolean isSound() {
+    return condition() == Condition.SOUND && !isSpoilt;
+  }
+
+  @Override
+  public void check() {
+    super.check();
+    if (isSpoilt) {
+      throw new StorageException("some of the disk's bytes have changed", true, null);
+    }
+  }
+
+  @Override
+  public void setAside() {
+    super.setAside();
+    isSpoilt = false;
   }
 
   @Override
@@ -182,6 +234,7 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
   public SimulatedStore copy() {
     var copy = new LogDisk();
     copy.copyFrom(this);
+    copy.isSpoilt = isSpoilt;
     return copy;
   }
 
@@ -267,7 +320,7 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
 
   /** What a start would find in what is synced. It must not be synced itself. */
   Entries recovered() {
-    if (condition() == Condition.DAMAGED) {
+    if (condition() == Condition.DAMAGED || isSpoilt) {
       return new OpenStore(new MemoryStorage(), 1, 0, 0).stripe(0);
     }
     if (recovered == null || recoveredVersion != version()) {

@@ -63,6 +63,11 @@ final class BulkFamilies {
     this.shortLived = shortLived;
   }
 
+  /** The same layout, for another database. */
+  BulkFamilies copy() {
+    return new BulkFamilies(shortLived);
+  }
+
   /**
    * With these, recovery stops where a write-ahead log has lost its end, so no unsynced write
    * outlives an earlier one. The Java binding has no setter for that.

@@ -13,13 +13,16 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.WALRecoveryMode;
 
 /**
- * Finds out how far a closed store has really come, and changes none of its data. The marks of a
- * store for bulk are not synced, so a power cut may keep the outer one and lose the inner. But each
- * is written after what it vouches for was synced, so a sound store's data is behind neither.
+ * Reads a closed store, to find out how far it has really come, and changes none of its data. The
+ * marks of a store for bulk are not synced, so a power cut may keep the outer one and lose the
+ * inner. But each is written after what it vouches for was synced, so a sound store's data is
+ * behind neither.
  */
-public final class ClosedStore {
+public final class ClosedStore implements AutoCloseable {
   /** Whoever writes the {@link Segments} knows how to read them. */
   public interface JournalReader {
     /** That of the row which it needs. */
@@ -29,12 +32,35 @@ public final class ClosedStore {
     long endOf(byte[] row, Segments segments);
   }
 
-  private ClosedStore() {}
+  private final RocksDB database;
+  private final List<ColumnFamilyHandle> families;
+
+  private ClosedStore(RocksDB database, List<ColumnFamilyHandle> families) {
+    this.database = database;
+    this.families = families;
+  }
 
   /** False too if it cannot be read. */
   static boolean hasReached(Path directory, long sequence, long journaled, JournalReader journal)
       throws IOException {
     RocksLibrary.load();
+    try (ClosedStore store = open(directory, WALRecoveryMode.PointInTimeRecovery);
+        var segments = new SegmentFiles(directory, new AtomicLong(), false)) {
+      byte[] row = store.find(journal.key());
+      return store.database.getLatestSequenceNumber() >= sequence
+          && (row == null ? 0 : journal.endOf(row, segments)) >= journaled;
+    } catch (RocksDBException | StorageException _) {
+      return false;
+    }
+  }
+
+  /** It has the writes that follow a damaged one in the write-ahead logs too. */
+  static ClosedStore openPastDamage(Path directory) throws RocksDBException {
+    return open(directory, WALRecoveryMode.SkipAnyCorruptedRecords);
+  }
+
+  private static ClosedStore open(Path directory, WALRecoveryMode recovery)
+      throws RocksDBException {
     String path = directory.toString();
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try (var options = new Options();
@@ -44,24 +70,39 @@ public final class ClosedStore {
           RocksDB.listColumnFamilies(options, path).stream()
               .map(name -> new ColumnFamilyDescriptor(name, ofEach))
               .toList();
-      try (RocksDB database = RocksDB.openReadOnly(whole, path, families, handles);
-          var segments = new SegmentFiles(directory, new AtomicLong(), false)) {
-        byte[] row = find(database, handles, journal.key());
-        return database.getLatestSequenceNumber() >= sequence
-            && (row == null ? 0 : journal.endOf(row, segments)) >= journaled;
+      if (families.isEmpty()) {
+        throw new RocksDBException("its manifest cannot be read");
       }
-    } catch (RocksDBException | StorageException _) {
+      whole.setWalRecoveryMode(recovery);
+      return new ClosedStore(RocksDB.openReadOnly(whole, path, families, handles), handles);
+    }
+  }
+
+  /** Whether it surely knows of all its tables, and of the write of that number. */
+  boolean isWholeThrough(long sequence) {
+    try {
+      return database.getLatestSequenceNumber() >= sequence && !new Milestones(database).hasHole();
+    } catch (RocksDBException _) {
       return false;
     }
   }
 
-  private static byte @Nullable [] find(
-      RocksDB database, List<ColumnFamilyHandle> families, byte[] key) throws RocksDBException {
+  byte @Nullable [] find(byte[] key) throws RocksDBException {
     for (ColumnFamilyHandle family : families.reversed()) {
       if (database.get(family, key) instanceof byte[] row) {
         return row;
       }
     }
     return null;
+  }
+
+  /** One for each family. The caller closes them. */
+  List<RocksIterator> iterators() {
+    return families.stream().map(database::newIterator).toList();
+  }
+
+  @Override
+  public void close() {
+    database.close();
   }
 }

@@ -1,7 +1,10 @@
 package dev.troupe.state.disk;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -28,6 +31,7 @@ public class MemoryStorage implements Storage, Table {
   private Condition condition = Condition.SOUND;
   private final MemorySegments segments = new MemorySegments();
   private final MemoryVolumes volumes = new MemoryVolumes();
+  private final List<MemoryStorage> toRescue = new ArrayList<>();
   private @Nullable MemoryStorage stale;
   private SetAside lastSetAside = SetAside.NEVER;
   private long version;
@@ -67,6 +71,7 @@ public class MemoryStorage implements Storage, Table {
     segments.copyFrom(other.segments);
     volumes.copyFrom(other.volumes);
     position = other.position;
+    toRescue.addAll(other.toRescue);
     stale = other.stale;
     lastSetAside = other.lastSetAside;
     version++;
@@ -121,11 +126,28 @@ public class MemoryStorage implements Storage, Table {
     version++;
     position = 0;
     synced.clear();
+    toRescue.clear();
     segments.discard();
     volumes.discard();
     unsynced.clear();
     volumes.condition = segments.condition = condition = Condition.SOUND;
     lastSetAside = SetAside.AS_DAMAGED;
+  }
+
+  @Override
+  public void setAsideForRescue() {
+    List<MemoryStorage> all = new ArrayList<>(toRescue);
+    if (condition != Condition.DAMAGED) {
+      all.add(new MemoryStorage());
+      all.getLast().copyFrom(this);
+    }
+    setAside();
+    toRescue.addAll(all);
+  }
+
+  @Override
+  public Optional<Remnants> openRemnants() {
+    return toRescue.stream().findFirst().map(it -> new MemoryRemnants(it, toRescue::removeFirst));
   }
 
   @Override

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * page cache.
  */
 final class SegmentFiles implements Segments, AutoCloseable {
-  private static final String PREFIX = "journal-";
+  static final String PREFIX = "journal-";
   private static final String MARK = "JOURNALED";
   private static final int SECTOR_BYTES = 4 << 10;
   private static final int SEGMENT_BYTES = 4 << 20;

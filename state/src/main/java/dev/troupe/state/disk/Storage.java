@@ -1,6 +1,7 @@
 package dev.troupe.state.disk;
 
 import java.time.Duration;
+import java.util.Optional;
 
 /** Where one node keeps its rows. The methods block, and throw {@link StorageException}. */
 public interface Storage {
@@ -56,7 +57,17 @@ public interface Storage {
   /** Moves damaged contents out of the way, so that the next {@link #open} starts empty. */
   void setAside();
 
-  /** The same for sound contents that are too old to be used. */
+  /** The same, and {@link #openRemnants} offers them from now on, also to later starts. */
+  default void setAsideForRescue() {
+    setAside();
+  }
+
+  /** The oldest such contents that have not been rescued. */
+  default Optional<Remnants> openRemnants() {
+    return Optional.empty();
+  }
+
+  /** As {@link #setAside}, for sound contents that are too old to be used. */
   void setAsideAsStale();
 
   /** Why contents were last set aside, by any start of the node. */

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** {@link Volumes} in a store's directory. The page cache keeps what was written of late. */
 final class VolumeFiles implements Volumes, AutoCloseable {
-  private static final String PREFIX = "volume-";
+  static final String PREFIX = "volume-";
   private static final int VOLUME_BYTES = 32 << 20;
   private static final int MOST_IDLE_FILES = 128;
 
