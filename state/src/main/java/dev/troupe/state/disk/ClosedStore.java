@@ -47,7 +47,7 @@ public final class ClosedStore implements AutoCloseable {
     try (ClosedStore store = open(directory, WALRecoveryMode.PointInTimeRecovery);
         var segments = new SegmentFiles(directory, new AtomicLong(), false)) {
       byte[] row = store.find(journal.key());
-      return store.database.getLatestSequenceNumber() >= sequence
+      return store.sequence() >= sequence
           && (row == null ? 0 : journal.endOf(row, segments)) >= journaled;
     } catch (RocksDBException | StorageException _) {
       return false;
@@ -61,27 +61,42 @@ public final class ClosedStore implements AutoCloseable {
 
   private static ClosedStore open(Path directory, WALRecoveryMode recovery)
       throws RocksDBException {
+    try (var options = new DBOptions()) {
+      return open(directory, options.setWalRecoveryMode(recovery));
+    }
+  }
+
+  /**
+   * With all its families. RocksDB would pass over a write-ahead log that only the others need, and
+   * so seem to have lost its writes.
+   */
+  static ClosedStore open(Path directory, DBOptions whole) throws RocksDBException {
     String path = directory.toString();
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try (var options = new Options();
-        var whole = new DBOptions();
         var ofEach = new ColumnFamilyOptions()) {
+      List<byte[]> names = RocksDB.listColumnFamilies(options, path);
+      // There are none if the manifest cannot be read. The opening then tells why.
       List<ColumnFamilyDescriptor> families =
-          RocksDB.listColumnFamilies(options, path).stream()
-              .map(name -> new ColumnFamilyDescriptor(name, ofEach))
-              .toList();
-      if (families.isEmpty()) {
-        throw new RocksDBException("its manifest cannot be read");
-      }
-      whole.setWalRecoveryMode(recovery);
+          (names.isEmpty() ? List.of(RocksDB.DEFAULT_COLUMN_FAMILY) : names)
+              .stream().map(name -> new ColumnFamilyDescriptor(name, ofEach)).toList();
       return new ClosedStore(RocksDB.openReadOnly(whole, path, families, handles), handles);
     }
+  }
+
+  long sequence() {
+    return database.getLatestSequenceNumber();
+  }
+
+  /** See {@link Milestones}. */
+  boolean hasHole() throws RocksDBException {
+    return new Milestones(database).hasHole();
   }
 
   /** Whether it surely knows of all its tables, and of the write of that number. */
   boolean isWholeThrough(long sequence) {
     try {
-      return database.getLatestSequenceNumber() >= sequence && !new Milestones(database).hasHole();
+      return sequence() >= sequence && !hasHole();
     } catch (RocksDBException _) {
       return false;
     }

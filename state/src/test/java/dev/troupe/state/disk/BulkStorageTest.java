@@ -59,6 +59,25 @@ class BulkStorageTest {
             });
   }
 
+  /** D3004. A start on a full disk does not flush, and so leaves only some families a log. */
+  @Test
+  void aStoreThatWasOpenedWithoutAFlushIsNotTakenForDamaged() throws Exception {
+    setBoth(new byte[1]);
+    storage.purge(false).get(); // The log that follows this flush has no milestone.
+    setBoth(new byte[2]);
+    storage.close();
+    try (var options = BulkFamilies.newOptions().setAvoidFlushDuringRecovery(true)) {
+      new BulkFamilies(BRIEF[0]).open(options, directory.toString()).close();
+    }
+
+    RocksStorage next = RocksStorage.forBulk(directory, BRIEF[0]);
+    try {
+      assertThat(next.open().get(LASTING)).hasSize(2);
+    } finally {
+      next.close();
+    }
+  }
+
   private void setBoth(byte @Nullable [] value) {
     var changes = new TreeMap<byte[], byte @Nullable []>(Arrays::compareUnsigned);
     changes.put(LASTING, value);
