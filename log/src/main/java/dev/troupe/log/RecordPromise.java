@@ -39,5 +39,7 @@ public interface RecordPromise<S> {
    * Commits the store's initial value, and erases what only another version knows too. It fails as
    * {@link #commit} does.
    */
-  CompletableFuture<RecordCommit> delete();
+  default CompletableFuture<RecordCommit> delete() {
+    throw new UnsupportedOperationException(getClass() + " does not implement delete");
+  }
 }

@@ -113,7 +113,9 @@ public interface Node extends Processes, Names, Persistence, PubSub, AutoCloseab
    * @param settled completes once all that any node has confirmed before this call has been moved.
    *     It is called on the node that is asked, one call at a time, and must not block
    */
-  void beforeBackup(Supplier<? extends CompletableFuture<?>> settled);
+  default void beforeBackup(Supplier<? extends CompletableFuture<?>> settled) {
+    throw new UnsupportedOperationException(getClass() + " does not implement beforeBackup");
+  }
 
   /**
    * Founds a new cluster once so many nodes are in touch, every seed among them, and none of them

@@ -13,7 +13,9 @@ public interface PubSub {
   AdmissionControl admission();
 
   /** How far this node is behind with its subscribers. */
-  Lateness lateness();
+  default Lateness lateness() {
+    throw new UnsupportedOperationException(getClass() + " does not implement lateness");
+  }
 
   /**
    * Declares a kind of topic to which anybody may publish, and offers this node as a place to keep

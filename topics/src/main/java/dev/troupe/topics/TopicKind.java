@@ -71,5 +71,7 @@ public interface TopicKind<E> {
    * @throws TopicUnavailableException if the disks or the exporter have failed for any of them
    * @throws IllegalStateException if the kind has no exporter on this node
    */
-  void exportAgain(List<String> ids);
+  default void exportAgain(List<String> ids) {
+    throw new UnsupportedOperationException(getClass() + " does not implement exportAgain");
+  }
 }
