@@ -58,6 +58,9 @@ final class AgreedTime {
   /** That of {@link #millisAt}. It outlasts the majority from which it came. */
   private volatile long confirmedLead = Cutoff.NO_TIME;
 
+  /** Whether that goes back to clocks which have left no doubt of their median. */
+  private volatile boolean isConfirmedSurely;
+
   AgreedTime(LongSupplier nanoTime, LongSupplier wallMillis) {
     this.nanoTime = nanoTime;
     this.wallMillis = wallMillis;
@@ -70,6 +73,11 @@ final class AgreedTime {
   long millisAt(long nanos) {
     long lead = confirmedLead;
     return lead == Cutoff.NO_TIME ? wallMillis.getAsLong() : NANOSECONDS.toMillis(nanos) + lead;
+  }
+
+  /** See {@link Time#agreedMillis}. Any thread may ask. */
+  long agreedMillis() {
+    return isConfirmedSurely ? steadyMillis() + confirmedLead : 0;
   }
 
   /** A time that most members' clocks have passed. Any thread may ask. */
@@ -127,6 +135,10 @@ final class AgreedTime {
   void onTime(String node, Time time) {
     leads.put(
         node, new Lead(time.wallMillis() - steadyMillis(), time.wallMillis() - time.askedAt()));
+    if (!isConfirmedSurely && time.agreedMillis() != 0) {
+      confirmedLead = time.agreedMillis() - steadyMillis();
+      isConfirmedSurely = true;
+    }
     review();
   }
 
@@ -149,12 +161,25 @@ final class AgreedTime {
     reachedLead = isOfMajority ? least[known.size() - majority] : Cutoff.NO_TIME;
     if (isOfMajority) {
       agreed = new Lead(least[majority - 1], most[majority - 1]);
-      long own = wallMillis.getAsLong() - steadyMillis();
-      confirmedLead =
-          Math.clamp(own, reachedLead, Math.max(reachedLead, most[known.size() - majority]));
+      confirm(most[known.size() - majority], least[majority - 1]);
     } else if (!known.isEmpty()) {
       long latest = Math.max(agreed.most(), most[known.size() - 1]);
       agreed = new Lead(Math.max(agreed.least(), least[known.size() - 1]), latest);
+    }
+  }
+
+  /**
+   * The median of all clocks lies between that which most have reached and that which most are not
+   * ahead of. If those differ, one is wrong and some are unheard, so it keeps the time that it has.
+   */
+  private void confirm(long mostOfLower, long leastOfUpper) {
+    boolean isInDoubt = leastOfUpper - mostOfLower > A_STEP_MILLIS;
+    if (isInDoubt && isConfirmedSurely) {
+      confirmedLead = Math.clamp(confirmedLead, reachedLead, agreed.most());
+    } else {
+      long own = wallMillis.getAsLong() - steadyMillis();
+      confirmedLead = Math.clamp(own, reachedLead, Math.max(reachedLead, mostOfLower));
+      isConfirmedSurely = !isInDoubt;
     }
   }
 

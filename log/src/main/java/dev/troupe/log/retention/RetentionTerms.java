@@ -133,6 +133,11 @@ public final class RetentionTerms {
     return time.millisAt(nanos);
   }
 
+  /** See {@link Time#agreedMillis}. Thread-safe. */
+  public long agreedMillis() {
+    return time.agreedMillis();
+  }
+
   /** For how many milliseconds the stamps have had no step. Ask right after {@link #stamp}. */
   public long steadyFor() {
     return time.steadyFor();

@@ -51,12 +51,12 @@ class CutoffRoundsTest {
   void soDoOtherRules() {
     var raised = new Cutoff.Rule(Bytes.EMPTY, KeptLimits.ALL, true);
 
-    rounds.onTime("c", new Time(ASKED_AT, 0, VIEW), List.of(raised));
+    rounds.onTime("c", new Time(ASKED_AT, 0, VIEW, 0), List.of(raised));
 
     assertThat(outcomes).containsExactly(false);
   }
 
   private void answer(String node, long askedAt, long view) {
-    rounds.onTime(node, new Time(askedAt, 0, view), List.of());
+    rounds.onTime(node, new Time(askedAt, 0, view, 0), List.of());
   }
 }
