@@ -9,7 +9,7 @@
 | A deletion on its way outlasts its sender's removal | Mended: [W2881](W2881-a-removed-users-deletion-is-carried-out.md) |
 | So does a signal | Marked: [W2883](W2883-a-removed-users-signal-arrives.md) |
 | An edit that was given up undoes a later one | Marked: [W1854](W1854-a-held-erasure-takes-later-posts.md) |
-| An expired post's edit stays on the disks | Marked: [T2439](T2439-an-edit-outlives-its-post.md) |
+| An expired post's edit stays on the disks | Mended: [T2439](T2439-an-edit-outlives-its-post.md) |
 | An empty imported stay gets a gap with `--keep-posts 0` | Marked: [W1040](W1040-an-imported-stay-with-no-post-gets-a-gap.md) |
 | A message's time goes back when a topic in memory is lost | Marked: [T2882](T2882-times-go-back-in-a-lost-topic.md) |
 | Greedy sessions use up a node's watches | Marked: [W38](W38-watches-use-up-a-nodes-subscriptions.md) |

@@ -782,7 +782,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [T2436](T2436-an-older-version-revises-a-newer-message.md). An older version erases a message's new fields, or cannot withdraw it
 - [T2437](T2437-memory-outlasts-a-topics-limits.md). An owner's memory serves posts that no erasure can find
 - [D2438](D2438-a-size-counts-what-is-gone.md). A topic's size counts what was replaced or erased
-- [T2439](T2439-an-edit-outlives-its-post.md). An edit's notice outlives its post (*open*)
+- [T2439](T2439-an-edit-outlives-its-post.md). An edit's notice outlives its post
 - [W2460](W2460-a-late-node-leaves-its-clients-in-silence.md). A late node leaves its clients with neither posts nor a signal
 - [W2461](W2461-a-signals-check-blocks-its-session.md). A user who types gets no posts, if `mayPost` blocks
 - [T2462](T2462-an-erased-post-is-replayed.md). An erased post is replayed to a client that connects after the erasure
@@ -885,3 +885,8 @@ Those marked *open* are not, or not wholly, fixed.
 - [W3151](W3151-a-slow-lessee-fills-every-wardens-time.md). One slow lessee makes every warden slow
 - [R3152](R3152-two-late-tasks-lapse-a-survivor.md). A survivor lapses for a few tasks, while recovery has half of its time
 - [D2851](D2851-status-takes-back-that-writes-have-settled.md). `status --wait` ends its wait, and then says that no backup may begin
+- [D3000](D3000-new-methods-break-implementations.md). New methods of public interfaces break programs of 0.1.0
+- [D3001](D3001-history-calls-hidden-posts-lost.md). History leaves out posts, and calls them lost
+- [D3002](D3002-an-old-loss-never-expires.md). A loss stays in history when it is older than the topic's age
+- [D3003](D3003-one-slow-clock-dates-all-posts.md). One slow clock dates all posts while another node is away
+- [D3004](D3004-a-full-disk-sets-sound-logs-aside.md). A start on a full disk has the next one set sound logs aside

@@ -3,6 +3,7 @@ package dev.troupe.log.blocks;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Roster;
 import dev.troupe.log.seat.LogSeats;
+import dev.troupe.log.store.JobPriority;
 import dev.troupe.log.store.StorePipeline;
 import dev.troupe.log.time.Transfers;
 import dev.troupe.process.Bytes;
@@ -84,6 +85,24 @@ final class Handbacks {
     if (shards.get(number) instanceof Shard shard) {
       shard.isSuspect = true;
       isWidening |= isWidening(shard);
+      noteOnDisk(shard, true);
+    }
+  }
+
+  private void noteOnDisk(Shard shard, boolean isSuspect) {
+    if (shard.isSuspectOnDisk != isSuspect) {
+      shard.isSuspectOnDisk = isSuspect;
+      store
+          .rows()
+          .submit(
+              shard.number,
+              JobPriority.REPAIR,
+              entries -> {
+                entries.blocks().setSuspect(shard.number, isSuspect);
+                return true;
+              },
+              _ -> {},
+              () -> shard.isSuspectOnDisk = !isSuspect);
     }
   }
 
@@ -92,7 +111,7 @@ final class Handbacks {
   }
 
   private boolean isWidening(Shard shard) {
-    return (shard.isSuspect || !shard.narrow.isEmpty()) && absentHomes(shard).isEmpty();
+    return shard.hasSuspects() && absentHomes(shard).isEmpty();
   }
 
   private List<Roster.Seat> absentHomes(Shard shard) {
@@ -139,12 +158,14 @@ final class Handbacks {
       // A seat that becomes a home merges, and then looks at all its names.
       boolean isSpare = seats.sitsIn(shard.number) && !seats.isHome(shard.number);
       if (!isSpare || (shard.now.isEmpty() && shard.later.isEmpty())) {
+        noteOnDisk(shard, false);
         shards.remove(shard.number);
         shardsLeft = shards.size();
         isWidening &= !shards.isEmpty();
       } else {
         noteAbsentHomes(shard);
         shard.noteSuspects();
+        noteOnDisk(shard, shard.hasSuspects());
         if (!shard.lastOffers.isEmpty()) {
           start(shard, shard.lastOffers);
         } else if (shard.absent.isEmpty() && !shard.now.isEmpty()) {
@@ -213,11 +234,17 @@ final class Handbacks {
     /** Whether all its names are to join those. */
     boolean isSuspect;
 
+    boolean isSuspectOnDisk;
+
     List<Roster.Seat> absent = List.of();
     boolean isRunning;
 
     Shard(int number) {
       this.number = number;
+    }
+
+    boolean hasSuspects() {
+      return isSuspect || !narrow.isEmpty();
     }
 
     /** Only between its pages, when it has all its names at hand. */

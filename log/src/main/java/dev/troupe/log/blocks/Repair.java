@@ -30,8 +30,9 @@ import java.util.function.Function;
  * The last block before that hole is then a stray, which nothing can vouch for any more. So after a
  * restore or a loss, a home files the strays of a gap before it gives up the rest.
  *
- * <p><b>Invariant:</b> a home that gives a gap up takes over the highest floor that it was told,
- * and deletes all below it. So it never keeps a text whose amendment has expired.
+ * <p><b>Invariant:</b> a home that gives a gap up, or lacks amendments, takes over the highest
+ * floor that it was told, and deletes all below it. So it never keeps a text whose amendment has
+ * expired, or has lost the new text together with that record.
  */
 final class Repair {
   /** So many gaps it fills before other names have their turn. */
@@ -66,6 +67,7 @@ final class Repair {
   private long ownFloor;
   private boolean isDamage;
   private boolean hasStray;
+  private boolean isAmended;
   private int steps;
 
   Repair(
@@ -89,6 +91,7 @@ final class Repair {
     ownFloor = lack.floor();
     isDamage = lack.isDamage();
     hasStray = lack.hasStray();
+    isAmended = lack.isAmended();
     if (wholeThrough == Long.MAX_VALUE) {
       listener.onEnded(wholeThrough, true);
     } else if (++steps > MOST_STEPS) {
@@ -123,7 +126,7 @@ final class Repair {
 
   private void onFetched(Fetch gap, Map<NodeId, Fetched> replies) {
     List<Block> found = blocksIn(replies);
-    if (found.isEmpty() && Math.min(floorOf(replies), gap.through()) > ownFloor) {
+    if ((found.isEmpty() || isAmended) && Math.min(floorOf(replies), gap.through()) > ownFloor) {
       raiseFloor(gap, floorOf(replies));
       return;
     }

@@ -11,14 +11,7 @@ import java.util.OptionalLong;
  * The amendments of a page that {@linkplain Amendment#carried carry} a copy of a record below it. A
  * reader must not get that copy once the record is gone.
  */
-public final class CarriedCopies {
-  /**
-   * The replacement of this offset is what readers then see of the amendment itself. No record has
-   * that offset, so no seat of any version applies it, and a reader that knows nothing of it shows
-   * the copy.
-   */
-  public static final long ITSELF = 0;
-
+final class CarriedCopies {
   private final Map<Long, Amendment> byOffset = new HashMap<>();
 
   CarriedCopies(Reads.Found page) {
@@ -35,7 +28,8 @@ public final class CarriedCopies {
     var instead = new HashMap<Long, Bytes>();
     byOffset.forEach(
         (offset, it) -> {
-          if (it.carried() <= goneThrough && it.replacements().get(ITSELF) instanceof Bytes form) {
+          if (it.carried() <= goneThrough
+              && it.replacements().get(Amendment.ITSELF) instanceof Bytes form) {
             instead.put(offset, form);
           }
         });

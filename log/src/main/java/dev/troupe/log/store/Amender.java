@@ -26,8 +26,10 @@ public final class Amender {
   private final Entries entries;
   private final Blocks blocks;
   private final UntoldLogs untold;
+  private final CarriedRecords carried;
 
-  Amender(Entries entries, Blocks blocks, UntoldLogs untold) {
+  Amender(Entries entries, Blocks blocks, UntoldLogs untold, CarriedRecords carried) {
+    this.carried = carried;
     this.untold = untold;
     this.entries = entries;
     this.blocks = blocks;
@@ -69,6 +71,9 @@ public final class Amender {
       blocks.deleteNeedlessStrays(slot);
       untold.add(new Amended(slot.shard, slot.name));
     }
+    if (carried.hasAnyThrough(slot, Math.max(slot.floor, upkeep.cut()))) {
+      slot.makeDue();
+    }
     entries.write(slot);
     return !hasWork(slot, upkeep);
   }
@@ -101,6 +106,7 @@ public final class Amender {
       var found = Amendment.allIn(block).higherEntry(after);
       if (found != null && found.getKey() <= upkeep.amended()) {
         apply(slot, found.getValue(), upkeep.cut());
+        carried.add(slot, found.getKey(), found.getValue());
         slot.amended = found.getKey();
         return;
       }

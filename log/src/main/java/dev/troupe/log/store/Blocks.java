@@ -79,8 +79,9 @@ public final class Blocks {
    * Some of a shard's names, in order.
    *
    * @param through the last name that was looked at, or none if the shard has no more
+   * @param isSuspect see {@link #setSuspect}
    */
-  public record Listing(List<Listed> names, Optional<Bytes> through) {}
+  public record Listing(List<Listed> names, Optional<Bytes> through, boolean isSuspect) {}
 
   /** A log of which a damaged run has been discarded. */
   public record Gapped(int shard, Bytes name) {}
@@ -91,6 +92,7 @@ public final class Blocks {
   private final Pruner pruner;
   private final RunRows runs;
   private final Losses losses;
+  private final CarriedRecords carried;
   private final Remains remains;
 
   Blocks(Entries entries, Draft draft, RunRows runs, Remains remains) {
@@ -99,8 +101,9 @@ public final class Blocks {
     this.entries = entries;
     this.draft = draft;
     losses = new Losses(draft);
-    amender = new Amender(entries, this, new UntoldLogs(entries, draft));
-    pruner = new Pruner(entries, draft, runs, remains);
+    carried = new CarriedRecords(this, draft);
+    amender = new Amender(entries, this, new UntoldLogs(entries, draft), carried);
+    pruner = new Pruner(entries, draft, runs, remains, carried);
   }
 
   public Amender amender() {
@@ -125,6 +128,10 @@ public final class Blocks {
     if (hasChangedRows) {
       pruner.forgetAbove(slot, shared);
       losses.forgetAbove(slot, shared);
+    }
+    if (hasChangedRows && shared == 0) {
+      carried.forget(slot);
+      runs.onWhole(slot);
     }
     if (chain != null && before.newest().count() > 0) {
       hasChangedRows |= onReplaced(slot, before.newest(), chain);
@@ -204,7 +211,10 @@ public final class Blocks {
   public void onLost(int shard, Fetch asked, long through) {
     LogSlot slot = entries.slot(shard, asked.name());
     if (isOf(slot, asked.epoch())) {
-      losses.add(slot, Math.min(through, asked.through()));
+      long end = Math.min(through, asked.through());
+      List<Block> above = consecutive(slot, end, Long.MAX_VALUE, 1, Detail.OUTLINES);
+      Block next = requireNonNull(slot.entry.head().chain()).newest();
+      losses.add(slot, end, (above.isEmpty() ? next : above.getFirst()).timeMillis());
     }
   }
 
@@ -280,7 +290,18 @@ public final class Blocks {
           }
           return through.isEmpty();
         });
-    return new Listing(names, through.stream().findAny());
+    boolean isSuspect = draft.get(LogLayout.suspectKey(shard)) != null;
+    return new Listing(names, through.stream().findAny(), isSuspect);
+  }
+
+  /** Notes for the next start whether this spare may have commits that lie in too few zones. */
+  public void setSuspect(int shard, boolean is) {
+    if (is) {
+      draft.put(LogLayout.suspectKey(shard), new byte[0]);
+    } else {
+      draft.delete(LogLayout.suspectKey(shard));
+    }
+    entries.onChanged(shard);
   }
 
   private Listed listed(ScannedEntry scanned) {
@@ -374,7 +395,8 @@ public final class Blocks {
         Hiding.of(fetch.hiding()) instanceof Hiding it ? it.below(chain.newest()) : null;
     long hidden = 0;
     if (hiding != null && !found.isEmpty() && hiding.hides(found.getFirst())) {
-      hidden = after = new HiddenBlocks(this, slot, hiding).endAbove(after, through);
+      hidden = new HiddenBlocks(this, slot, hiding).end(through);
+      after = Math.max(after, hidden);
       found = consecutive(slot, after, through, enoughBytes, fetch.detail());
     }
     long gone = Math.max(hidden, wholeThrough(slot, chain));
@@ -391,9 +413,7 @@ public final class Blocks {
         gone = Math.max(gone, floor);
       } else if (found.isEmpty()
           && hiding != null
-          && (unfiled.after() <= Math.max(after, gone)
-              ? hiding.hides(unfiled)
-              : hiding.hidesAllThrough(unfiled))) {
+          && new HiddenBlocks(this, slot, hiding).includes(unfiled)) {
         gone = Math.max(gone, unfiled.last());
       } else if (isNext && unfiled.after() < through) {
         found.add(unfiled);
@@ -410,7 +430,9 @@ public final class Blocks {
             && (found.isEmpty() || found.getFirst().previous() != Block.NOBODY);
     return new Fetched(blocks, Math.min(gone, through), isOfRoster, Math.min(floor, shared))
         .withLostThrough(
-            mayPassALoss ? Math.min(losses.through(slot), Math.min(gone, through)) : 0);
+            mayPassALoss
+                ? Math.min(losses.shownThrough(slot, hiding), Math.min(gone, through))
+                : 0);
   }
 
   /** The first filed block within a gap, or else the first stray. */

@@ -19,13 +19,15 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * 'a' time shard name          the name's latest delay or period began then
  * 'b' shard name last          one of the {@link RunRows}: consecutive blocks known to be in the log
+ * 'c' shard name record carrier one of the {@link CarriedRecords}
  * 'd' shard name               damage has left gaps up to this offset, and no repair has ended yet
  * 'e' time shard name          some of the name's blocks have expired by then
  * 'f' shard                    its {@link Floor}
  * 'h' shard name               a format byte, a {@link LogSlot}'s figures, its entry, its last run
  * 'j' shard                    its rows have all changes below this number of the journal
- * 'l' shard name               the end of the last of its {@link Losses}
+ * 'l' shard name               the end of the last of its {@link Losses}, and a time after it
  * 'm' shard                    the view of the group's step since which this store has merged
+ * 'n' shard                    as a spare it may have commits that lie in too few zones
  * 'o' shard name               it is one of the {@link UntoldLogs}
  * 'p' number                   a format byte and one of the {@link FormerPages}
  * 'r' time shard name          the name's first reminder is due then
@@ -81,6 +83,10 @@ final class LogLayout {
     return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
   }
 
+  static byte[] carriedKey(int shard, Bytes name, long record, long carrier) {
+    return prefix((byte) 'c', shard, name, 2 * Long.BYTES).putLong(record).putLong(carrier).array();
+  }
+
   static byte[] damageKey(int shard, Bytes name) {
     return prefix((byte) 'd', shard, name, 0).array();
   }
@@ -117,6 +123,10 @@ final class LogLayout {
 
   static byte[] mergedKey(int shard) {
     return numberedKey((byte) 'm', shard);
+  }
+
+  static byte[] suspectKey(int shard) {
+    return numberedKey((byte) 'n', shard);
   }
 
   static byte[] sealedKey(int shard) {

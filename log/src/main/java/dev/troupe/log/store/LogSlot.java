@@ -232,6 +232,11 @@ final class LogSlot {
     whole = Math.max(whole, floor);
   }
 
+  /** The next pass of expiry looks at it, and finds out anew when its blocks expire. */
+  void makeDue() {
+    oldestBytes = oldestBytes == NEVER ? NEVER : 0;
+  }
+
   void onKept(Block block) {
     oldestMillis = Math.min(oldestMillis, block.timeMillis());
     oldestBytes = Math.min(oldestBytes, block.bytesThrough());

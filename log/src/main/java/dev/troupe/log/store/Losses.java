@@ -1,6 +1,8 @@
 package dev.troupe.log.store;
 
+import dev.troupe.log.wire.Hiding;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far each of a stripe's logs has lost records, so that readers can tell that from expiry. A
@@ -14,9 +16,24 @@ record Losses(Draft draft) {
         : 0;
   }
 
-  void add(LogSlot slot, long through) {
+  /** The same, but 0 for a reader to whom it would have expired by now. */
+  long shownThrough(LogSlot slot, @Nullable Hiding hiding) {
+    if (!(draft.get(LogLayout.lossKey(slot.shard, slot.name)) instanceof byte[] row)) {
+      return 0;
+    }
+    var in = ByteBuffer.wrap(row);
+    long through = in.getLong();
+    return hiding != null && in.hasRemaining() && hiding.isTooOld(through, in.getLong())
+        ? 0
+        : through;
+  }
+
+  /** The lost records were written by that time. */
+  void add(LogSlot slot, long through, long millis) {
     if (through > slot.floor && through > through(slot)) {
-      draft.put(LogLayout.lossKey(slot.shard, slot.name), LogLayout.rowOf(through));
+      draft.put(
+          LogLayout.lossKey(slot.shard, slot.name),
+          ByteBuffer.allocate(2 * Long.BYTES).putLong(through).putLong(millis).array());
     }
   }
 

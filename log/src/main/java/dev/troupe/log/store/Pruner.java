@@ -42,8 +42,10 @@ final class Pruner {
   private final Draft draft;
   private final RunRows runs;
   private final Remains remains;
+  private final CarriedRecords carried;
 
-  Pruner(Entries entries, Draft draft, RunRows runs, Remains remains) {
+  Pruner(Entries entries, Draft draft, RunRows runs, Remains remains, CarriedRecords carried) {
+    this.carried = carried;
     this.entries = entries;
     this.draft = draft;
     this.runs = runs;
@@ -104,6 +106,7 @@ final class Pruner {
     if (isBehind && slot.notDueBefore == 0) {
       lookAgainLater(slot, Math.min(slot.oldestMillis, newest.timeMillis()), cutoff);
     }
+    isDone &= amended == 0 || dropCarriedCopies(slot, confirmed, cutoff);
     assert floor <= slot.floor : "the floor has fallen";
     assert slot.floor <= Math.max(slot.top, newest.after()) : "the floor is above the log's end";
     entries.write(slot);
@@ -127,6 +130,20 @@ final class Pruner {
     long later = Math.max(0, own.newest().bytesBefore() - confirmed.newest().bytesBefore());
     return runs.sizes.excessOf(
         slot, bytes.getAsLong() - later, cutoff.keptOf(slot.name, confirmed).bytes());
+  }
+
+  /** An exporter must get an amendment whole. Returns whether that is all that can go now. */
+  private boolean dropCarriedCopies(LogSlot slot, Chain confirmed, Cutoff cutoff) {
+    long gone = Math.max(slot.floor, confirmed.upkeep().cut());
+    boolean awaitsMark = cutoff.keptOf(slot.name, confirmed).keepsUnmarked();
+    boolean hasDropped =
+        carried.dropSome(slot, gone, awaitsMark ? confirmed.bookmark() : Long.MAX_VALUE);
+    if (!carried.hasAnyThrough(slot, gone)) {
+      return true;
+    }
+    slot.makeDue();
+    lookAgainLater(slot, cutoff.millis(), cutoff);
+    return !hasDropped;
   }
 
   private static void lookAgainLater(LogSlot slot, long writtenMillis, Cutoff cutoff) {
@@ -292,9 +309,7 @@ final class Pruner {
     remains.onRecordsLeft(Discarding.DROPPED);
     deleteStrays(slot, stray -> stray.last() > offset);
     Amender.doubtAbove(slot, offset);
-    if (slot.oldestBytes != LogSlot.NEVER) {
-      slot.oldestBytes = 0; // It may have been raised by bytes of the other history.
-    }
+    slot.makeDue(); // Its bytes may have been raised by those of the other history.
     slot.floor = Math.min(slot.floor, offset);
     slot.whole = Math.min(slot.whole, offset);
     slot.top = Math.min(slot.top, offset);

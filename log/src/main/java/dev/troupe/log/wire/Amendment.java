@@ -21,6 +21,13 @@ import java.util.TreeMap;
  */
 public record Amendment(
     boolean cuts, NavigableMap<Long, Bytes> replacements, long carried, Bytes message) {
+  /**
+   * The replacement of this offset is the amendment's own message once the record that it carries
+   * is gone. No record has that offset, so no seat of any version applies it, and a reader that
+   * knows nothing of it shows the copy.
+   */
+  public static final long ITSELF = 0;
+
   private static final byte TAG = (byte) 0xFF;
 
   /** Those of a block, by their offsets. */
@@ -52,6 +59,23 @@ public record Amendment(
     replacements.forEach(
         (offset, payload) -> out.putLong(offset).putInt(payload.length()).put(payload.asBuffer()));
     return Bytes.copyOf(out.put(message.asBuffer()).array());
+  }
+
+  /** Release 0.1.0 has stored none. */
+  public boolean hasFormWithoutCopy() {
+    return carried != 0 && replacements.containsKey(ITSELF);
+  }
+
+  /** A block whose amendments carry that record no more. */
+  public static Block withoutCopyOf(long record, Block block) {
+    NavigableMap<Long, Amendment> all = allIn(block);
+    return block.withPayloads(
+        (offset, old) ->
+            all.get(offset) instanceof Amendment it
+                    && it.carried == record
+                    && it.replacements.get(ITSELF) instanceof Bytes form
+                ? replacing(old, form)
+                : old);
   }
 
   /** The block with its replacements made. To make them twice changes nothing. */

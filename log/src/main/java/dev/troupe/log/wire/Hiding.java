@@ -31,6 +31,7 @@ public record Hiding(long millis, long bytesBefore, long keptBytes, long keysMil
     return new Hiding(millis, least, keptBytes, keysMillis, through);
   }
 
+  /** Only if it also hides all earlier blocks, or a reader would find a hole. */
   public boolean hides(Block block) {
     return isBeyondTheLimits(block) && (block.timeMillis() <= keysMillis || !block.hasKeys());
   }
@@ -38,6 +39,11 @@ public record Hiding(long millis, long bytesBefore, long keptBytes, long keysMil
   /** If so, all earlier blocks are hidden too, whatever keys they have. */
   public boolean hidesAllThrough(Block block) {
     return isBeyondTheLimits(block) && block.timeMillis() <= keysMillis;
+  }
+
+  /** For records that end at an offset, and were written by a time. */
+  public boolean isTooOld(long last, long timeMillis) {
+    return last <= through && timeMillis <= millis;
   }
 
   private boolean isBeyondTheLimits(Block block) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
+import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.LogService;
 import dev.troupe.log.wire.Chain;
@@ -146,10 +147,10 @@ class SpreadJudgeTest extends RecordsStories {
     assertThat(narrow).isEmpty();
   }
 
-  /** D2663. The disks go on at various moments of the spares' rounds. */
+  /** D2663. The disks go on at various moments of the spares' rounds. Node 0 is the holder. */
   @ParameterizedTest
-  @CsvSource({"true, 12000", "true, 12300", "true, 12600", "false, 12000", "false, 12500"})
-  void postsFromBesideHungDisksAreSpreadBeforeAllIsWell(boolean holderDies, int millis) {
+  @CsvSource({"1, 12000", "1, 12300", "1, 12600", "0, 12000", "0, 12500", "4, 20000"})
+  void postsFromBesideHungDisksAreSpreadBeforeAllIsWell(int restarts, int millis) {
     List<HeldLog> logs = openOnNine();
     long hangsUntil = simulation.now() + ofMillis(millis).toNanos();
     List.of(1, 4, 7).forEach(node -> cluster.machine(node).hangDisk(ofMillis(millis)));
@@ -160,9 +161,9 @@ class SpreadJudgeTest extends RecordsStories {
     List<Long> lasts = logs.stream().map(it -> it.tip().last()).toList();
     assertThat(lasts).containsOnly(START + 3);
 
-    if (holderDies) {
-      cluster.machine(0).crash();
-      cluster.machine(0).start();
+    for (int node : List.of(0, 3, 5, 8).subList(0, restarts)) {
+      cluster.machine(node).crash();
+      cluster.machine(node).start();
     }
     simulation.runUntil(ofSeconds(30), () -> simulation.now() > hangsUntil && isAllWell());
 
@@ -173,32 +174,25 @@ class SpreadJudgeTest extends RecordsStories {
 
   /** D2663. Nothing is narrow beside one slow node, though its spares are never done. */
   @Test
-  void allIsWellBesideOneSlowHomeAndAgainAfterASpareHasRestarted() {
+  void allIsWellBesideOneSlowHome() {
     List<HeldLog> logs = openOnNine();
-    Runnable post =
-        () -> {
-          logs.forEach(SpreadJudgeTest::append);
-          simulation.runFor(ofMillis(200));
-        };
     link.starve(cluster.machine(1), ofMillis(150));
+
     for (int round = 0; round < 25; round++) {
-      post.run();
+      logs.forEach(SpreadJudgeTest::append);
+      simulation.runFor(ofMillis(200));
+
       assertThat(isAllWell()).isTrue();
     }
-
-    cluster.machine(4).crash();
-    cluster.machine(4).start();
-    IntStream.range(0, 15).forEach(_ -> post.run());
-    for (int round = 0; round < 450 && !isAllWell(); round++) {
-      post.run();
-    }
-
-    assertThat(isAllWell()).isTrue();
   }
 
   private boolean isAllWell() {
     return simulation.machines().stream()
-        .allMatch(it -> it.node().part(LogService.class).status().seatsMerging() == 0);
+        .map(Machine::node)
+        .allMatch(
+            it ->
+                it.part(LogProtocol.class).whenReady().isDone()
+                    && it.part(LogService.class).status().seatsMerging() == 0);
   }
 
   private List<HeldLog> openOnNine() {

@@ -100,7 +100,7 @@ class SteadyStoriesTest extends RecordsStories {
 
     simulation.network().isolate(cluster.machine(2), cluster.machine(5), cluster.machine(8));
     logs.forEach(log -> append(log, 10));
-    simulation.runFor(LogTiming.SOONEST_STALL.plus(LogTiming.SLOWEST_RETRY).plusMillis(100));
+    simulation.runFor(LogTiming.LATEST_STALL.plus(LogTiming.SLOWEST_RETRY).plusMillis(100));
 
     assertThat(logs).allMatch(log -> log.tip().last() == START + 1);
   }

@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.DecodeException;
-import dev.troupe.log.runtime.CarriedCopies;
 import dev.troupe.log.runtime.Tip;
+import dev.troupe.log.wire.Amendment;
 import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Context;
@@ -285,7 +285,7 @@ final class EntityReviser<E> implements Reviser<E> {
     public NavigableMap<Long, Bytes> replacements(long offset, long millis) {
       var all = new TreeMap<>(emptied);
       if (edit instanceof Edit(var original, var message)) {
-        all.put(CarriedCopies.ITSELF, emptyPlace(StoredEntry.naming(original.offset()), millis));
+        all.put(Amendment.ITSELF, emptyPlace(StoredEntry.naming(original.offset()), millis));
         all.put(
             original.offset(),
             TopicEntry.encode(

@@ -58,6 +58,16 @@ class LostBeginningTest {
     assertThat(lastPage()).matches(it -> !it.lost() && it.expired() && it.messages().size() == 1);
   }
 
+  /** D3002. Nothing has followed it that could expire. */
+  @Test
+  void andSoHasALossThatIsOlderThanTheAge() {
+    loseAllVolumes();
+    nodes.simulation.runFor(AGE);
+    nodes.say("later");
+
+    assertThat(lastPage()).matches(it -> !it.lost() && it.expired() && it.messages().size() == 1);
+  }
+
   private void loseAllVolumes() {
     nodes.simulation.machines().forEach(Machine::kill);
     for (Machine machine : nodes.simulation.machines()) {

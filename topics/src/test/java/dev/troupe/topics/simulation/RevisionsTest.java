@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.simulation.LogDisk;
 import dev.troupe.process.Pid;
 import dev.troupe.topics.Event;
@@ -265,7 +264,7 @@ class RevisionsTest {
 
   /** T2439. */
   @Test
-  void anEditEndsWithItsMessageButCanStillBeWiped() {
+  void anEditEndsWithItsMessage() {
     keep(new TopicLimits(ofSeconds(240), null));
     nodes.ask(null, ticket -> new Say("secret", ticket));
     nodes.simulation.runFor(ofSeconds(220));
@@ -283,13 +282,30 @@ class RevisionsTest {
       assertThat(heard.toString()).contains("another").doesNotContain("secret");
     }
 
-    assertThat(nodes.withdraw(edit)).isInstanceOf(Receipt.Accepted.class);
+    assertThat(nodes.withdraw(edit)).isEqualTo(Reviser.GONE);
     nodes.simulation.runFor(ofSeconds(70));
     assertThat(nodes.onDisks()).contains("another").doesNotContain("secret");
   }
 
+  /** T2439. */
   @Test
-  @KnownBug("T2439")
+  void butItCanStillBeWipedWhileThatIsOnlyHidden() {
+    keep(new TopicLimits(ofSeconds(240), null));
+    nodes.ask(null, ticket -> new Say("secret", ticket));
+    nodes.simulation.runFor(ofSeconds(220));
+    long edit = offsetIn(nodes.ask(null, ticket -> new Replace(1, "secret too", ticket)));
+    nodes.simulation.runFor(ofSeconds(22));
+    assertThat(nodes.history()).containsExactly("gone []");
+
+    assertThat(nodes.withdraw(edit)).isInstanceOf(Receipt.Accepted.class);
+
+    keep(new TopicLimits(ofSeconds(2_400), null));
+    nodes.simulation.runFor(ofSeconds(70));
+    assertThat(nodes.onDisks()).doesNotContain("secret");
+  }
+
+  /** T2439. */
+  @Test
   void andItsTextLeavesTheDisksWithThatOfItsMessage() {
     keep(new TopicLimits(ofSeconds(240), null));
     nodes.ask(null, ticket -> new Say("secret", ticket));
@@ -299,6 +315,49 @@ class RevisionsTest {
     nodes.simulation.runFor(ofSeconds(160));
 
     assertThat(nodes.onDisks().contains("secret too")).as("the edit is on a disk").isFalse();
+  }
+
+  /** T2439. What it then fetches of the edit cannot replace the text that it has. */
+  @Test
+  void aSeatThatHasMissedSuchAnEditNeverShowsTheEarlierText() {
+    keep(new TopicLimits(ofSeconds(240), null));
+    nodes.ask(null, ticket -> new Say("secret", ticket));
+    nodes.simulation.runFor(ofSeconds(225));
+    Machine away = nodes.seats().getFirst();
+    away.crash();
+    nodes.replace(1, "harmless");
+    nodes.say("other");
+    while (nodes.onDisks().contains("harmless")) {
+      nodes.simulation.runFor(ofSeconds(1));
+      assertThat(nodes.seats()).contains(away);
+    }
+    keep(new TopicLimits(ofSeconds(2_400), null));
+
+    nodes.start(away);
+    nodes.simulation.runFor(RevisedCluster.TO_SETTLE);
+
+    assertThat(RevisedCluster.onDisk(away)).contains("other").doesNotContain("secret");
+  }
+
+  /** D3001. A retry key keeps the first for minutes, and all behind it with it. */
+  @Test
+  void historyHasNoHoleBehindAMessageThatItsKeyKeeps() {
+    keep(new TopicLimits(null, 20_000L));
+    nodes.ask(new Key("ada", "1"), ticket -> new Say("first", ticket));
+    IntStream.range(0, 40).forEach(_ -> nodes.ask(null, it -> new Say("x".repeat(2_000), it)));
+
+    int count = 0;
+    for (Position before = null; ; ) {
+      Position from = before;
+      History<String> page = nodes.retried(it -> nodes.topic(it).history(from, 5, null));
+      assertThat(page.lost()).isFalse();
+      count += page.messages().size();
+      if (!page.more()) {
+        break;
+      }
+      before = page.messages().getFirst().position();
+    }
+    assertThat(count).isEqualTo(41);
   }
 
   /** T2437. */
