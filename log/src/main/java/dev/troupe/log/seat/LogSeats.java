@@ -186,6 +186,11 @@ public final class LogSeats {
     owed.set(shard);
   }
 
+  /** Whether the merge that it owes is for that reason too. */
+  boolean mayHaveMissed(int shard) {
+    return owed.get(shard);
+  }
+
   void onMergeBegun(int shard) {
     owed.set(shard, owed.get(shard) || doubted.get(shard));
     doubted.clear(shard);

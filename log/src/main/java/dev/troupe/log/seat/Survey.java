@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * kept what it agreed to. Without so many it needs every seat.
  *
  * <p>A seat that has ended a merge under this very roster has all that, and so will do as the only
- * source. In a large shard the others therefore let the first seat go ahead, and then compare with
- * it alone.
+ * source, unless this seat has missed later commits. In a large shard the others therefore let the
+ * first seat go ahead, and then compare with it alone.
  *
  * <p>Only an operator can excuse a seat. One that is merely late may have the only copy of a
  * commit, since the other two may have been rolled back unnoticed.
@@ -167,9 +167,9 @@ final class Survey {
     return roster.seats().getFirst().node();
   }
 
-  /** If so it may also merge for {@link ThirdCopies}, which another seat's merge does not cover. */
+  /** If so it merges for {@link ThirdCopies}, which another seat's earlier merge does not cover. */
   private boolean mayLackNewCommits() {
-    return roster.quorum() < roster.homes().size();
+    return roster.quorum() < roster.homes().size() || merges.seats.mayHaveMissed(shard);
   }
 
   /** A seat without a vote does not wait while others have one, since its group is short of it. */

@@ -30,6 +30,7 @@ import dev.troupe.state.disk.Storage;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -130,6 +131,10 @@ class SavedStoriesTest {
     simulation.runUntil(
         ofSeconds(30), () -> simulation.machines().stream().noneMatch(this::isBehind));
 
+    assertOnAllHomes(ids);
+  }
+
+  private void assertOnAllHomes(List<String> ids) {
     for (String id : ids) {
       List<Bytes> states =
           seats(id).stream()
@@ -137,6 +142,34 @@ class SavedStoriesTest {
               .map(it -> it.head().state())
               .toList();
       assertThat(states.subList(0, Group.HOMES)).as(id).containsOnly(states.getFirst());
+    }
+  }
+
+  /** D2663. Each of the two has merged before, and lacks what the other does. */
+  @Test
+  void soTheyAreIfThoseNodesHaveRestartedBefore() {
+    start(5);
+    List<String> ids = IntStream.range(0, 30).mapToObj(it -> "c" + it).toList();
+    ids.forEach(id -> add(0, id, 1));
+    Machine[] away = {cluster.machine(1), cluster.machine(2)};
+    for (Machine machine : away) {
+      machine.crash();
+      machine.start();
+      cluster.awaitReady();
+      simulation.runFor(ofSeconds(5));
+    }
+
+    for (long value = 2; value <= 3; value++) {
+      var cut = simulation.network().isolate(away);
+      simulation.runFor(ofSeconds(20));
+      var saved = new Outcome.Replied<>(value);
+      ids.forEach(id -> assertThat(add(0, id, 1)).isEqualTo(saved));
+      cut.heal();
+      simulation.runUntil(ofSeconds(20), () -> Arrays.stream(away).anyMatch(this::isBehind));
+      simulation.runUntil(
+          ofSeconds(30), () -> simulation.machines().stream().noneMatch(this::isBehind));
+
+      assertOnAllHomes(ids);
     }
   }
 
