@@ -19,4 +19,16 @@
 
 **Test.** `LateErasureTest`. `anErasureThatAProxyHasHeldSparesLaterPosts` was marked, and now covers all four erasures, with and without a tag. `soDoesADelayedStepOfAnEarlierRun` holds up each step in turn, and fails with the planted `erasure-out-of-turn`. On real nodes, `conversations/late-erasure` pauses, cuts off and kills the node of a run. Without the entity's vouching, it lost all 150 later posts after the pause and after the cut.
 
-**Still open.** An edit whose first try is held undoes a later edit, and `LateStandingTest#anEditThatWasGivenUpUndoesNoLaterOne` is marked. Its `after` cannot serve as a tag, since a client's two quick edits bring the same one.
+**Second fix, for edits.** An edit whose only try was held undid a later edit. Its `after` alone cannot serve as a tag, since a client's two quick edits bring the same one. Now a room replaces only the form that was read for the edit (`Reviser.replaceIfUnchanged`), and that read counts only if the sender is known to have waited for it:
+
+| The edit | What shows that |
+| --- | --- |
+| Of a post that has none yet, or with an `after` beyond the last one | It can undo nothing that came after it was sent |
+| On a WebSocket | The client answers a new ping, as for a join. So no client must change |
+| Through the server API | The tag of a 428, which is the number of the last edit. It is demanded after `finalize` |
+
+A deletion needs no tag. It names one post, which no later request can bring back, and a backend that overlooked a 428 would leave an insult standing.
+
+**Its cost.** A second edit through the API takes two requests, unless it brings the first one's position as `after`. A client's can wait for a pong. Of two edits at the same moment, one is refused as `unavailable`, and tried again.
+
+**Its tests.** `LateStandingTest#anEditThatWasGivenUpUndoesNoLaterOne` was marked. `HeldTextsTest` has the three ways, and the checker's rule `held` judges edits too.

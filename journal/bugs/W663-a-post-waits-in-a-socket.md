@@ -20,8 +20,12 @@ A frame may also be held up on its way. So each client gets `DatedPings`, and wh
 
 **Test.** `RetryKeysTest#aDurableKeyLastsAsLongAsItsMessage` published the retry again before. It replaces the marked test, which demanded that a held request be dated. `#aRetryWithAPositionIsRefusedOnceItsMessageAndItsKeyHaveGone` covers what outlasts its message. Two tests of `PostInAPauseTest` demanded a refusal after 3 and 7 s, when the key is surely known. One now demands that the post appears once, and the other is replaced by a test of `too_late`.
 
-**The limit.** A retry that brings no position and outlasts its post is published again. That is beyond the promise, and stands among the README's limits. To refuse every keyed request without a position would break today's backends.
+**Third fix, for held requests.** The cure of [W691](W691-an-abandoned-request-undoes-a-removal.md) was first declined here for its price, and is now built. After `finalize`, the server API sends a keyed post without a position with `Position.ORIGIN`. A durable room that has every post since its beginning lets it pass. Any other answers a retry from its keys, and a key that it does not know gets 428 with the room's head as its tag. Nobody receives the 428 of a request that was given up. The key is looked for once more after the head was read, so no other try lies before the tag.
 
-**Still open.** What is left is a known issue, and `RetryKeysTest#norIsOneWithoutAPositionPublishedAgain` is marked for it.
+**Its cost.** In a room of which a post has expired or was erased, and in every room in memory, a backend's keyed post takes two requests unless it brings `after`. A backend that ignores the 428 can no longer post there, so that is a step of the upgrade.
 
-**Why the cure of [W691](W691-an-abandoned-request-undoes-a-removal.md) does not carry over.** A user's record keeps a mark for each membership, so a node can tell which requests could undo something, and the first addition stays one request. A room that has dropped a key has no such mark. Take one run in which a proxy holds a keyed post until its repeat has expired, and another in which the expired post had a different key. The node has the same disks and gets the same bytes in both. So it must either keep every key for ever, or refuse *every* keyed post without a position. Sparing the rooms that have dropped nothing would not do, since a room that was erased or has forgotten its epoch looks like a new one. That price is a second request for each post of each backend, against a hold of over an hour by default. A sender that will pay it can already, with `after`.
+**Its tests.** `HeldTextsTest#aPostWhoseKeyMayHaveBeenDroppedNeedsATag`, `RetryKeysTest#fromTheOriginANewKeyPassesOnlyWhileADurableTopicHasEveryMessage`, and the checker's rule `key`.
+
+**Still open.** A sender's *own* retry, made anew without a position after its first message has expired, is published again. `RetryKeysTest#norIsOneWithoutAPositionPublishedAgain` is marked for that. So is a request that is held for the 30 days after which an empty room is forgotten.
+
+**Why no node can mend that.** Take one run in which a program sends a key again after its message has expired, and another in which the expired message had a different key. The node has the same disks and gets the same bytes in both, and must refuse in the first and publish in the second. A 428 does not help, since this sender is there to follow it. Only keeping every key for ever would, or refusing every key without a position, which a program can ask for with `Position.ORIGIN`.

@@ -15,7 +15,7 @@ class Server(operations.Node):
         try: c.request(method, path, body and json.dumps(body), {'Authorization': 'Bearer ' + KEY, **({'If-Match': tag} if tag else {})}); a = c.getresponse(); text = a.read()
         except (OSError, http.client.HTTPException) as e: return 0, e
         finally: c.close()
-        return s.http(port, method, path, body, a.getheader('ETag')) if '/members/' in path and b'"needs_tag"' in text else (a.status, text)
+        return s.http(port, method, path, body, a.getheader('ETag')) if ('/members/' in path or '/posts' in path and method != 'DELETE') and b'"needs_tag"' in text else (a.status, text)
     def ready(s, secs=60):
         end = time.time() + secs
         while not s.up and time.time() < end: s.up = s.http(8080, 'GET', '/ready')[0] == 200; time.sleep(.2)

@@ -14,6 +14,13 @@ import java.util.HexFormat;
  */
 @TypeName("dev.troupe.topics.Position")
 public record Position(long epoch, long offset) {
+  /**
+   * As the {@linkplain Ticket#after position of a try}, it lies before all that a topic has ever
+   * had. So a new key passes only in a durable topic that still has every message, and otherwise
+   * gets {@link Receipt#TOO_LATE}.
+   */
+  public static final Position ORIGIN = new Position(0, 0);
+
   private static final int EPOCH_DIGITS = 16;
 
   /** Refuses a negative offset. */

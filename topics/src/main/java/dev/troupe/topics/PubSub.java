@@ -27,6 +27,12 @@ public interface PubSub {
   <E> Topics<E> topics(String kind, Class<E> type);
 
   /**
+   * The same, but a message is published only if its topic's gatekeeper does that. Nodes that have
+   * declared the kind without gatekeepers work beside this one, and let all pass.
+   */
+  <E> Topics<E> topics(String kind, Class<E> type, Gatekeeper.Factory<E> gatekeepers);
+
+  /**
    * Declares a kind of kept process, as {@link Names#keepAlive} does, and gives each of them a
    * topic to which only it publishes. Such a process is called an <i>entity</i> here.
    *

@@ -21,6 +21,9 @@ public interface Reviser<E> {
   /** The topic has no such message: it has expired, was withdrawn, or never was one. */
   Receipt.Rejected GONE = new Receipt.Rejected("gone");
 
+  /** The message has another form than the one that {@link #replaceIfUnchanged} was given. */
+  Receipt.Rejected CHANGED = new Receipt.Rejected("changed");
+
   /**
    * Gives the message at an offset a new form. The ticket's key tells a retry, as for {@link
    * Publisher#publish(Object, Ticket)}. The new form keeps the stored fields that this version does
@@ -30,6 +33,14 @@ public interface Reviser<E> {
    * @throws dev.troupe.process.InvalidMessageException if it cannot be encoded, or is too large
    */
   void replace(long offset, E message, Ticket ticket);
+
+  /**
+   * The same, but a request that comes late undoes no later one.
+   *
+   * @param form {@link Revision.Replaced#by} of the message as it was read, or its own offset if it
+   *     was as published. With any other the receipt is {@link #CHANGED}
+   */
+  void replaceIfUnchanged(long offset, long form, E message, Ticket ticket);
 
   /**
    * Removes messages with all their forms, also those that this version cannot decode. The offset

@@ -8,6 +8,7 @@ import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Hooks;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,6 +53,14 @@ final class DurableServers implements AutoCloseable {
     return new ApiCaller(apis.get(node).uri(), "Bearer " + KEY);
   }
 
+  URI uriOf(int node) {
+    return servers.get(node).gateway().uri();
+  }
+
+  String tokenOf(String user) {
+    return tokens.sign(user, Talker.TOKEN_LIFE);
+  }
+
   Node node() {
     return servers.getFirst().node();
   }
@@ -81,7 +90,8 @@ final class DurableServers implements AutoCloseable {
         .atMost(Talker.PATIENCE)
         .pollDelay(Duration.ZERO)
         .until(
-            () -> api.call("POST", "/v1/rooms/" + room + "/posts", body), it -> it.status() < 429)
+            () -> api.callWithTag("POST", "/v1/rooms/" + room + "/posts", body),
+            it -> it.status() < 429)
         .text("position");
   }
 

@@ -177,7 +177,7 @@ class EditsTest {
     String path =
         "/v1/rooms/keys/posts/" + Position.parse(servers.post("keys", "eve", "one")).offset();
     var first = api.call("PUT", path, "{'text':'two','data':{'n':2},'key':'a'}");
-    api.call("PUT", path, "{'text':'three','key':'b'}");
+    api.callWithTag("PUT", path, "{'text':'three','key':'b'}");
 
     var again = api.call("PUT", path, "{'text':'two','data':{'n':2},'key':'a'}");
 

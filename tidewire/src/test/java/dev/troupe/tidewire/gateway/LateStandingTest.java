@@ -4,7 +4,6 @@ import static dev.troupe.tidewire.gateway.Talker.PATIENCE;
 import static dev.troupe.tidewire.gateway.Talker.type;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.ChatTiming;
 import dev.troupe.tidewire.chat.Hooks;
@@ -88,9 +87,11 @@ class LateStandingTest {
     assertThat(chat.history("notes", null, 1, null).join().messages()).hasSize(1);
   }
 
-  /** The first edit is one that its sender gave up before the second, and that a proxy has held. */
+  /**
+   * W1854. The first edit is one that its sender gave up before the second, and that a proxy has
+   * held.
+   */
   @Test
-  @KnownBug("W1854")
   void anEditThatWasGivenUpUndoesNoLaterOne() {
     String position = servers.post("drafts", "gil", "one");
     String post = "/v1/rooms/drafts/posts/" + Position.parse(position).offset();

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Placement;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.ChatTiming;
@@ -25,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -148,9 +148,8 @@ class OnItsWayTest {
     assertThat(texts("stalled")).isEqualTo(atTheAnswer);
   }
 
-  /** The signals of some of the rooms pass node 1. */
+  /** W2883. The signals of some rooms pass node 1. The host marks the answer in each order. */
   @Test
-  @KnownBug(value = "W2883", race = true)
   void norDoesASignal() {
     String[] rooms = IntStream.range(0, 15).mapToObj(it -> "typing" + it).toArray(String[]::new);
     Talker nia = servers.signIn(2, "nia", rooms);
@@ -165,17 +164,27 @@ class OnItsWayTest {
     max.request("'type':'ping'");
 
     Stream.of(rooms)
-        .map(room -> chat.backend().removeMember("max", room, PATIENCE))
+        .map(
+            room ->
+                chat.backend()
+                    .removeMember("max", room, PATIENCE)
+                    .thenCompose(_ -> chat.backend().signal(room, "answer", "2")))
         .toList()
         .forEach(CompletableFuture::join);
-    int atTheAnswer = nia.heard("signal").size();
 
     IntStream.range(0, rooms.length).forEach(at -> max.answerTo(900 + at));
-    List.of(rooms).forEach(room -> chat.backend().signal(room, "host", "2").join());
-    await().atMost(PATIENCE).until(() -> nia.heard("signal").size() >= atTheAnswer + rooms.length);
-    assertThat(
-            nia.heard("signal").stream().skip(atTheAnswer).map(it -> it.path("author").asString()))
-        .containsOnly("host");
+    for (String room : rooms) {
+      Callable<List<String>> authors =
+          () -> {
+            chat.backend().signal(room, "end", "3").join();
+            return nia.heard("signal").stream()
+                .filter(it -> it.path("room").asString().equals(room))
+                .map(it -> it.path("author").asString())
+                .toList();
+          };
+      List<String> heard = await().atMost(PATIENCE).until(authors, it -> it.contains("end"));
+      assertThat(heard.stream().dropWhile("max"::equals)).as(room).doesNotContain("max");
+    }
   }
 
   /** W2490. The room has its disks, and only the remover's node cannot reach it. */

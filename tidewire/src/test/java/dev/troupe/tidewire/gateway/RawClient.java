@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -73,5 +74,18 @@ final class RawClient {
     }
     out.writeInt(0); // This mask changes nothing.
     out.write(content);
+  }
+
+  /** The JSON has single quotes. */
+  static void sendJson(Socket socket, String json) throws IOException {
+    send(socket, json.replace('\'', '"').getBytes(UTF_8));
+  }
+
+  static String textUpTo(Socket socket, String end) throws IOException {
+    var read = new StringBuilder();
+    while (read.indexOf(end) < 0) {
+      read.append((char) new DataInputStream(socket.getInputStream()).readUnsignedByte());
+    }
+    return read.toString();
   }
 }

@@ -180,10 +180,7 @@ class RightsFaultsTest {
           method + " " + target,
           () -> {
             var api = new ApiCaller(anApi().uri(), "Bearer " + KEY);
-            var first = api.call(method, target, body);
-            return (first.status() == 428 ? api.callIf(first.tag(), method, target) : first)
-                    .status()
-                < 300;
+            return api.callWithTag(method, target, body).status() < 300;
           });
     }
 

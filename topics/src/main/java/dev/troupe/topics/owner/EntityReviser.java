@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +92,15 @@ final class EntityReviser<E> implements Reviser<E> {
 
   @Override
   public void replace(long offset, E message, Ticket ticket) {
+    replaceIf(offset, _ -> true, message, ticket);
+  }
+
+  @Override
+  public void replaceIfUnchanged(long offset, long form, E message, Ticket ticket) {
+    replaceIf(offset, it -> it.form() == form, message, ticket);
+  }
+
+  private void replaceIf(long offset, Predicate<StoredEntry> isMeant, E message, Ticket ticket) {
     var next = new Frame.Verbatim(Messages.frozen(message), encoded(message));
     add(
         ticket,
@@ -100,7 +110,13 @@ final class EntityReviser<E> implements Reviser<E> {
                 .filter(StoredEntry::isMessage)
                 .findAny()
                 .ifPresentOrElse(
-                    original -> replace(original, next, ticket),
+                    original -> {
+                      if (isMeant.test(original)) {
+                        replace(original, next, ticket);
+                      } else {
+                        publisher.reject(ticket, CHANGED.why());
+                      }
+                    },
                     () -> publisher.reject(ticket, GONE.why())));
   }
 

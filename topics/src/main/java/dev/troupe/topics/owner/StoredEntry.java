@@ -39,6 +39,11 @@ record StoredEntry(long offset, TopicEntry.Front front, Bytes message, int block
     return !(front.revision() instanceof Revision revision && revision.isNotice());
   }
 
+  /** The offset at which a message got its present form. */
+  long form() {
+    return front.revision() instanceof Revision.Replaced replaced ? replaced.by() : offset;
+  }
+
   boolean hasText() {
     return isMessage() || front.revision() instanceof Revision.Replacement;
   }

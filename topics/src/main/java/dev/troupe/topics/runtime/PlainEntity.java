@@ -5,19 +5,37 @@ import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Context;
+import dev.troupe.topics.Gatekeeper;
 import dev.troupe.topics.Publisher;
 import dev.troupe.topics.Ticket;
 import dev.troupe.topics.wire.Frame;
+import org.jspecify.annotations.Nullable;
 
 /** The entity of a topic to which anybody may publish. */
-record PlainEntity(Publisher<Object> publisher, Class<?> type, Codec codec)
-    implements Behavior<PlainEntity.Publish> {
+final class PlainEntity<E> implements Behavior<PlainEntity.Publish> {
   /** Its only message. */
   record Publish(Bytes message, Ticket ticket) {}
 
+  private final Publisher<E> publisher;
+  private final Class<E> type;
+  private final Codec codec;
+  private final Gatekeeper.@Nullable Factory<E> gatekeepers;
+  private @Nullable Gatekeeper<E> gatekeeper;
+
+  PlainEntity(
+      Publisher<E> publisher,
+      Class<E> type,
+      Codec codec,
+      Gatekeeper.@Nullable Factory<E> gatekeepers) {
+    this.publisher = publisher;
+    this.type = type;
+    this.codec = codec;
+    this.gatekeepers = gatekeepers;
+  }
+
   @Override
   public void onMessage(Context<Publish> self, Publish request) {
-    Object message;
+    E message;
     try {
       message = codec.decode(request.message().toArray(), type);
     } catch (DecodeException unreadable) {
@@ -27,11 +45,16 @@ record PlainEntity(Publisher<Object> publisher, Class<?> type, Codec codec)
               .formatted(type.getName(), unreadable.getMessage()));
       return;
     }
-    publisher.publish(new Frame.Verbatim(message, request.message()), request.ticket());
+    if (gatekeepers == null) {
+      publish(new Frame.Verbatim(message, request.message()), request.ticket());
+    } else {
+      gatekeeper = gatekeeper != null ? gatekeeper : gatekeepers.make(self, publisher);
+      gatekeeper.onRequest(message, request.ticket());
+    }
   }
 
   @SuppressWarnings("unchecked") // A topic's frames take a verbatim message for one of its type.
-  static PlainEntity of(Publisher<?> publisher, Class<?> type, Codec codec) {
-    return new PlainEntity((Publisher<Object>) publisher, type, codec);
+  private void publish(Frame.Verbatim message, Ticket ticket) {
+    ((Publisher<Object>) publisher).publish(message, ticket);
   }
 }

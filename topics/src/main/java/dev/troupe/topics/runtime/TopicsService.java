@@ -19,6 +19,7 @@ import dev.troupe.topics.AdmissionControl;
 import dev.troupe.topics.Durability;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Exporter;
+import dev.troupe.topics.Gatekeeper;
 import dev.troupe.topics.Lateness;
 import dev.troupe.topics.Numbering;
 import dev.troupe.topics.PubSub;
@@ -214,11 +215,21 @@ public final class TopicsService implements PubSub, AutoCloseable {
 
   @Override
   public <E> Topics<E> topics(String kind, Class<E> type) {
+    return plain(kind, type, null);
+  }
+
+  @Override
+  public <E> Topics<E> topics(String kind, Class<E> type, Gatekeeper.Factory<E> gatekeepers) {
+    return plain(kind, type, Objects.requireNonNull(gatekeepers, "gatekeepers"));
+  }
+
+  private <E> Topics<E> plain(
+      String kind, Class<E> type, Gatekeeper.@Nullable Factory<E> gatekeepers) {
     EntityTopics<PlainEntity.Publish, E> topics =
         entityTopics(
             kind,
             type,
-            publisher -> PlainEntity.of(publisher, type, parts.codec()),
+            publisher -> new PlainEntity<>(publisher, type, parts.codec(), gatekeepers),
             PLAIN.withStartOnDemand());
     return new PlainTopics<>(topics, type, parts.codec(), false);
   }
@@ -247,7 +258,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
         durableTopics(
             kind,
             type,
-            publisher -> PlainEntity.of(publisher, type, parts.codec()),
+            publisher -> new PlainEntity<>(publisher, type, parts.codec(), null),
             PLAIN,
             durability);
     return new PlainTopics<>(topics, type, parts.codec(), true);

@@ -207,6 +207,22 @@ class RetryKeysTest {
     assertThat(retry).isIn(Receipt.TOO_LATE, new Receipt.Accepted(first, true));
   }
 
+  /** W663. */
+  @Test
+  void fromTheOriginANewKeyPassesOnlyWhileADurableTopicHasEveryMessage() {
+    startDurable(BRIEF, Durability.DEFAULT.withAge(ofSeconds(400)), Duration.ZERO);
+    Position first = post(1, KEY, "rent");
+    chatFor(200);
+    moveTo(2);
+    assertThat(post(KEY, Position.ORIGIN)).isEqualTo(new Receipt.Accepted(first, true));
+    assertThat(post(new Key("ada", "gas"), Position.ORIGIN)).isInstanceOf(Receipt.Accepted.class);
+
+    chatFor(300);
+    moveTo(0);
+
+    assertThat(post(KEY, Position.ORIGIN)).isEqualTo(Receipt.TOO_LATE);
+  }
+
   @Test
   void anOldPositionWillDoWhileADurableTopicKeepsAllSince() {
     startDurable(BRIEF, Durability.DEFAULT, Duration.ZERO);

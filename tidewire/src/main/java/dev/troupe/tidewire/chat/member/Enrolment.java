@@ -6,6 +6,7 @@ import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.ChangedException;
 import dev.troupe.tidewire.chat.ChatTiming;
 import dev.troupe.tidewire.chat.OvertakenException;
+import dev.troupe.tidewire.chat.Signal;
 import dev.troupe.tidewire.chat.TooManyRoomsException;
 import dev.troupe.tidewire.chat.room.Room;
 import dev.troupe.tidewire.stays.Effect;
@@ -89,6 +90,9 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
 
   /** Once the removal is made. */
   private @Nullable Version removed;
+
+  /** From then on, it completes once no earlier signal of the user can be published. */
+  private CompletableFuture<?> signalsEnded = CompletableFuture.completedFuture(true);
 
   private final long begunAt;
   private long sentAt;
@@ -238,7 +242,28 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
     removed = made;
     Duration wait = ChatTiming.STANDING_LASTS.plus(ChatTiming.TO_COMMIT);
     done.completeOnTimeout(made, wait.toMillis(), TimeUnit.MILLISECONDS);
+    if (enrolments.isFinalized()) {
+      signalsEnded = tellSignals();
+    }
     tellRoom(self, made);
+  }
+
+  /** Signals are not written, so without their gate's word only the first of those times counts. */
+  private CompletableFuture<?> tellSignals() {
+    var ended = new CompletableFuture<Boolean>();
+    var _ =
+        enrolments
+            .signals()
+            .get(room)
+            .publish(Signal.ofRemoval(user))
+            .thenAccept(
+                receipt -> {
+                  if (receipt.equals(Reviser.GONE)) {
+                    ended.complete(true);
+                  }
+                });
+    return ended.completeOnTimeout(
+        true, ChatTiming.STANDING_LASTS.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private void tellRoom(Context<Try> self, Version made) {
@@ -246,7 +271,7 @@ public final class Enrolment implements Behavior<Enrolment.Try> {
         enrolments.rooms().get(room).submit(null, ticket -> new Room.DropUnchecked(user, ticket)),
         receipt -> {
           if (receipt.equals(Reviser.GONE)) {
-            done.complete(made);
+            self.onComplete(signalsEnded, _ -> done.complete(made));
           } else {
             tryAgain(self);
           }

@@ -3,6 +3,7 @@ package dev.troupe.tidewire.chat.member;
 import dev.troupe.node.Node;
 import dev.troupe.tidewire.chat.Naming;
 import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.chat.Signal;
 import dev.troupe.tidewire.chat.closure.Closures;
 import dev.troupe.tidewire.chat.presence.Disconnections;
 import dev.troupe.tidewire.chat.room.Room;
@@ -10,6 +11,7 @@ import dev.troupe.tidewire.membership.Memberships;
 import dev.troupe.tidewire.stays.Version;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.Topics;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,10 +21,19 @@ public record Enrolments(
     Node node,
     Memberships memberships,
     EntityTopics<Room.Command, Post> rooms,
+    Topics<Signal> signals,
     ChangeQueue queue,
     Disconnections disconnections,
     Closures closures) {
   private static final Duration TO_FIND_THE_END = Duration.ofSeconds(1);
+
+  /** The first wire version after that of 0.1.0. */
+  private static final int FINALIZED_FROM = 10;
+
+  /** False from the first start on a cluster of 0.1.0 until that upgrade is finalized. */
+  public boolean isFinalized() {
+    return node.cluster().view().stream().allMatch(it -> it.version() >= FINALIZED_FROM);
+  }
 
   /** For a caller who shows by the result whether it still waits. */
   public CompletableFuture<Void> change(

@@ -14,11 +14,14 @@ import dev.troupe.tidewire.chat.Ruling;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Event.Published;
 import dev.troupe.topics.Key;
+import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Reviser;
+import dev.troupe.topics.Revision.Replaced;
 import dev.troupe.topics.Revision.Withdrawal;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Edits and deletions. The post is read and the hooks are asked on the node that has the request,
  * so a slow hook holds up no room. Thread-safe.
+ *
+ * <p>Invariant: an edit replaces only the form that was read for it.
  */
 public record Corrections(
     EntityTopics<Room.Command, Post> rooms, boolean keepsPosts, Hooks hooks, Moderator moderator) {
@@ -33,6 +38,21 @@ public record Corrections(
   public interface Step {
     /** The deployment has no {@code standing}. */
     CompletableFuture<Answer> take(@Nullable Standing standing);
+
+    /**
+     * The number of an edit that this step would undo, if its request may be older than that. Take
+     * it then only if the sender is known to have waited since. It undoes no other.
+     */
+    default OptionalLong undoes() {
+      return OptionalLong.empty();
+    }
+  }
+
+  private record Undoing(OptionalLong undoes, Step step) implements Step {
+    @Override
+    public CompletableFuture<Answer> take(@Nullable Standing standing) {
+      return step.take(standing);
+    }
   }
 
   /**
@@ -86,6 +106,10 @@ public record Corrections(
       @Nullable String user, Request.Edit edit, Published<Post> original) {
     var post = new Post(original.message().author(), edit.text(), edit.data(), 0);
     Key key = keyOf(user, edit);
+    long form = original.revision() instanceof Replaced it ? it.by() : edit.number();
+    boolean isSeen =
+        form == edit.number() || (edit.after() instanceof Position after && after.offset() >= form);
+    Step step = standing -> send(edit, form, post, key, standing);
     return mayChange(user, edit, original)
         .thenCompose(
             isAllowed ->
@@ -95,7 +119,7 @@ public record Corrections(
         .thenCompose(
             ruling -> {
               if (ruling.isAllowed()) {
-                return completedFuture(standing -> send(edit, post, key, standing));
+                return completedFuture(isSeen ? step : new Undoing(OptionalLong.of(form), step));
               }
               Answer refusal = Room.answer(edit.tag(), new Receipt.Rejected(Rejections.of(ruling)));
               return unlessRetry(user, edit, () -> answer(refusal));
@@ -140,10 +164,11 @@ public record Corrections(
   }
 
   private CompletableFuture<Answer> send(
-      Request.Edit edit, Post post, @Nullable Key key, @Nullable Standing standing) {
+      Request.Edit edit, long form, Post post, @Nullable Key key, @Nullable Standing standing) {
     return rooms
         .get(edit.room())
-        .submit(key, edit.after(), ticket -> Room.Edit.of(edit.number(), post, standing, ticket))
+        .submit(
+            key, edit.after(), ticket -> Room.Edit.of(edit.number(), form, post, standing, ticket))
         .thenApply(receipt -> Room.answer(edit.tag(), receipt));
   }
 

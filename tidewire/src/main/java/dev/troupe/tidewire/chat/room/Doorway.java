@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.troupe.process.Context;
-import dev.troupe.process.Pid;
 import dev.troupe.tidewire.chat.ChatTiming;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.Rejections;
@@ -21,12 +20,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a new text may enter a room, and keeps those that must wait. It runs inside the
  * room. All are checked at once, and each user's posts are settled in the order in which they came.
- * So are its edits and deletions, which wait for no post.
+ * So are its edits and deletions, which wait for no post. Signals have one of their own.
  *
  * <p>Invariant: a member's text enters only by a finding that its {@link Standing} holds, which is
  * younger than {@link ChatTiming#STANDING_LASTS}, than this run of the room, and than the last
@@ -76,28 +76,34 @@ final class Doorway {
     boolean awaitsWord;
   }
 
-  private final Context<Room.Command> self;
-  private final Publisher<Post> topic;
+  private final Context<?> self;
+  private final Publisher<?> topic;
   private final Room.Parts parts;
   private final long startedAt;
   private final BiConsumer<Room.Text, Ticket> enter;
+  private final Consumer<String> wake;
 
   // Most rooms never have either.
   private @Nullable Map<Lane, Line> lines;
   private @Nullable Map<String, Long> doubtedAt;
 
-  /** {@code startedAt} is when this run of the room began. */
+  /**
+   * @param startedAt when this run of the room began, or later
+   * @param wake has {@link #onChecked} called in the room, from any thread
+   */
   Doorway(
-      Context<Room.Command> self,
-      Publisher<Post> topic,
+      Context<?> self,
+      Publisher<?> topic,
       Room.Parts parts,
       long startedAt,
-      BiConsumer<Room.Text, Ticket> enter) {
+      BiConsumer<Room.Text, Ticket> enter,
+      Consumer<String> wake) {
     this.self = self;
     this.topic = topic;
     this.parts = parts;
     this.startedAt = startedAt;
     this.enter = enter;
+    this.wake = wake;
   }
 
   void add(Room.Text request) {
@@ -216,8 +222,7 @@ final class Doorway {
       self.onComplete(ended, _ -> settle(lane, line), _ -> settle(lane, line));
     } else {
       line.awaitsWord = true;
-      Pid<Room.Command> room = self.pid();
-      var _ = ruling.whenComplete((_, _) -> room.send(new Room.Checked(lane.user())));
+      var _ = ruling.whenComplete((_, _) -> wake.accept(lane.user()));
     }
   }
 

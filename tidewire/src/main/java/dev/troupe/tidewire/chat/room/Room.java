@@ -5,6 +5,7 @@ import dev.troupe.names.Kept;
 import dev.troupe.node.Node;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
+import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.TypeName;
 import dev.troupe.tidewire.chat.Hooks;
@@ -73,14 +74,22 @@ public final class Room implements Behavior<Room.Command> {
     }
   }
 
+  /** {@code form} is what {@link Reviser#replaceIfUnchanged} takes, or 0 from a node of 0.1.0. */
   @TypeName("dev.troupe.tidewire.chat.Room$Edit")
   record Edit(
-      long number, Post post, String editor, @Nullable Version member, long foundAt, Ticket ticket)
+      long number,
+      Post post,
+      String editor,
+      @Nullable Version member,
+      long foundAt,
+      Ticket ticket,
+      long form)
       implements Command, Text {
-    static Edit of(long number, Post post, @Nullable Standing standing, Ticket ticket) {
+    static Edit of(long number, long form, Post post, @Nullable Standing standing, Ticket ticket) {
       return standing == null
-          ? new Edit(number, post, "", null, 0, ticket)
-          : new Edit(number, post, standing.user(), standing.version(), standing.foundAt(), ticket);
+          ? new Edit(number, post, "", null, 0, ticket, form)
+          : new Edit(
+              number, post, standing.user(), standing.version(), standing.foundAt(), ticket, form);
     }
 
     @Override
@@ -200,7 +209,8 @@ public final class Room implements Behavior<Room.Command> {
           new Refused(tag, Refusal.TOO_LATE);
       case Receipt.Rejected it when it.equals(Reviser.GONE) ->
           new Refused(tag, Refusal.NO_SUCH_POST);
-      case Receipt.Rejected(var why) when why.equals(Rejections.UNAVAILABLE) ->
+      case Receipt.Rejected it
+          when it.equals(Reviser.CHANGED) || it.why().equals(Rejections.UNAVAILABLE) ->
           new Refused(tag, Refusal.UNAVAILABLE);
       case Receipt.Rejected it ->
           Rejections.reasonIn(it)
@@ -266,15 +276,24 @@ public final class Room implements Behavior<Room.Command> {
 
   private Doorway doorway(Context<Command> self) {
     if (doorway == null) {
+      Pid<Command> room = self.pid();
       doorway =
-          new Doorway(self, topic, parts, startedAt, (text, ticket) -> enter(self, text, ticket));
+          new Doorway(
+              self,
+              topic,
+              parts,
+              startedAt,
+              (text, ticket) -> enter(self, text, ticket),
+              user -> room.send(new Checked(user)));
     }
     return doorway;
   }
 
   private void enter(Context<Command> self, Text text, Ticket ticket) {
-    if (text instanceof Edit edit) {
+    if (text instanceof Edit edit && edit.form() == 0) {
       reviser(self).replace(edit.number(), edit.post(), ticket);
+    } else if (text instanceof Edit edit) {
+      reviser(self).replaceIfUnchanged(edit.number(), edit.form(), edit.post(), ticket);
     } else if (text instanceof Delete delete) {
       reviser(self).withdraw(delete.numbers(), ticket);
     } else if (topic.publish(text.post(), ticket) instanceof Receipt.Accepted accepted) {

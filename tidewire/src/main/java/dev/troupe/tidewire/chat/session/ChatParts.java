@@ -3,6 +3,7 @@ package dev.troupe.tidewire.chat.session;
 import dev.troupe.node.Node;
 import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.chat.Signal;
 import dev.troupe.tidewire.chat.closure.Closers;
 import dev.troupe.tidewire.chat.closure.Closures;
 import dev.troupe.tidewire.chat.forwarder.Forwarders;
@@ -23,7 +24,6 @@ import dev.troupe.tidewire.membership.Memberships;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.History;
 import dev.troupe.topics.Position;
-import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Topics;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ public record ChatParts(
     EntityTopics<Room.Command, Post> rooms,
     Moderator moderator,
     Corrections corrections,
-    Topics<Signals.Signal> signals,
+    Topics<Signal> signals,
     Memberships memberships,
     Conversion conversion,
     Enrolments enrolments,
@@ -58,11 +58,6 @@ public record ChatParts(
 
   public long nanoTime() {
     return node.nanoTime();
-  }
-
-  /** Sends a signal without asking the hooks. */
-  public CompletableFuture<Receipt> signal(String room, String author, String data) {
-    return signals.get(room).publish(new Signals.Signal(author, data));
   }
 
   /** A page of a room's earlier posts as they now stand. */

@@ -8,6 +8,7 @@ import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.Request;
 import dev.troupe.tidewire.chat.SessionMessage;
+import dev.troupe.tidewire.chat.room.Corrections;
 import dev.troupe.tidewire.chat.room.Standing;
 import dev.troupe.tidewire.stays.EndedStay;
 import dev.troupe.tidewire.stays.Stay;
@@ -83,7 +84,6 @@ final class Editing {
     }
   }
 
-  /** The user may have been removed while the hooks were asked. */
   private void begin(Request.OfAPost request) throws Exception {
     var unavailable = new Refused(request.tag(), Refusal.UNAVAILABLE);
     if (!(joinedAt.apply(request.room()) instanceof Position since)) {
@@ -93,13 +93,33 @@ final class Editing {
     self.onComplete(
         chat.corrections().prepare(client.user(), request, since.offset()),
         step -> {
-          Standing standing = standings.get();
-          if (since.equals(joinedAt.apply(request.room()))) {
-            self.onComplete(step.take(standing), this::end);
-          } else {
-            end(unavailable);
+          if (step.undoes().isEmpty()) {
+            take(request, since, step);
+            return;
           }
+          // The client may have given this connection up, and have made that edit on another.
+          client.challenge();
+          self.onComplete(
+              client.isConnected(),
+              isThere -> {
+                if (isThere) {
+                  take(request, since, step);
+                } else {
+                  end(unavailable);
+                }
+              });
         });
+  }
+
+  /** The user may have been removed while the hooks were asked. */
+  private void take(Request.OfAPost request, Position since, Corrections.Step step)
+      throws Exception {
+    Standing standing = standings.get();
+    if (since.equals(joinedAt.apply(request.room()))) {
+      self.onComplete(step.take(standing), this::end);
+    } else {
+      end(new Refused(request.tag(), Refusal.UNAVAILABLE));
+    }
   }
 
   private void end(Answer answer) throws Exception {

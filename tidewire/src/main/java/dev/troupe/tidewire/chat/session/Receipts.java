@@ -8,6 +8,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.TypeName;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.SessionMessage;
+import dev.troupe.tidewire.chat.Signal;
 import dev.troupe.tidewire.chat.presence.Witnesses;
 import dev.troupe.tidewire.conversation.ReadMarks;
 import dev.troupe.tidewire.membership.Fanout;
@@ -106,7 +107,7 @@ public final class Receipts implements ReadMarks.Listener {
                         .get()
                         .signals()
                         .get(room)
-                        .publish(Signals.Signal.ofReading(user, mark))
+                        .publish(Signal.ofReading(user, mark))
                         .thenApply(Receipt.Accepted.class::isInstance)
                     : completedFuture(true));
   }

@@ -637,7 +637,7 @@ public final class Session extends Trust
 
   private Signals signals(Context<SessionMessage> self) {
     if (signals == null) {
-      signals = new Signals(self, chat, client, this::takesPosts);
+      signals = new Signals(self, chat, client, this::takesPosts, this::standing);
     }
     return signals;
   }

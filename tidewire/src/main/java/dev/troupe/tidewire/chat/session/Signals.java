@@ -2,7 +2,6 @@ package dev.troupe.tidewire.chat.session;
 
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
-import dev.troupe.process.TypeName;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Client;
 import dev.troupe.tidewire.chat.Notice;
@@ -12,7 +11,9 @@ import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.tidewire.chat.Request;
 import dev.troupe.tidewire.chat.SessionMessage;
+import dev.troupe.tidewire.chat.Signal;
 import dev.troupe.tidewire.chat.room.Room;
+import dev.troupe.tidewire.chat.room.Standing;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Feed;
 import dev.troupe.topics.Position;
@@ -25,6 +26,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,18 +38,6 @@ import org.jspecify.annotations.Nullable;
  * missed is never fetched.
  */
 public final class Signals {
-  /** What the topic carries: a member's data, or else how far it has {@code read}. */
-  @TypeName("dev.troupe.tidewire.chat.Signals$Signal")
-  public record Signal(String author, String data, @Nullable Position read) {
-    public Signal(String author, String data) {
-      this(author, data, null);
-    }
-
-    static Signal ofReading(String user, Position read) {
-      return new Signal(user, "", read);
-    }
-  }
-
   public record Heard(Update<Signal> update) implements SessionMessage.Internal {}
 
   /** One object, so that a node's listeners share each message. */
@@ -94,15 +84,22 @@ public final class Signals {
   private final ChatParts chat;
   private final Client client;
   private final Predicate<String> isOpen;
+  private final Supplier<Standing> standings;
   private final Map<String, Listening> rooms = HashMap.newHashMap(1);
   private final Queue<Check> checking = new ArrayDeque<>(0);
 
   /** {@code isOpen} says whether a room is live, and the user surely still in it. */
-  Signals(Context<SessionMessage> self, ChatParts chat, Client client, Predicate<String> isOpen) {
+  Signals(
+      Context<SessionMessage> self,
+      ChatParts chat,
+      Client client,
+      Predicate<String> isOpen,
+      Supplier<Standing> standings) {
     this.self = self;
     this.chat = chat;
     this.client = client;
     this.isOpen = isOpen;
+    this.standings = standings;
   }
 
   /** The user must be a member. */
@@ -141,13 +138,17 @@ public final class Signals {
   private void onChecked(Request.Signal request, CompletableFuture<Boolean> verdict)
       throws Exception {
     long tag = request.tag();
+    Standing standing = standings.get();
     if (!isOpen.test(request.room()) || verdict.isCompletedExceptionally()) {
       client.onNotice(new Refused(tag, Refusal.UNAVAILABLE));
     } else if (!verdict.resultNow()) {
       client.onNotice(new Refused(tag, Refusal.FORBIDDEN));
     } else {
+      var signal =
+          new Signal(
+              client.user(), request.data(), null, standing.version(), standing.foundAt(), false);
       self.onComplete(
-          chat.signal(request.room(), client.user(), request.data()),
+          chat.signals().get(request.room()).publish(signal),
           receipt -> {
             Answer answer = Room.answer(tag, receipt);
             client.onNotice(answer instanceof Notice.Accepted ? new Done(tag) : answer);
