@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -26,12 +27,16 @@ final class Challenges {
   private long issued;
   private long met;
 
+  /** The last one that a change of the client's own must wait for. */
+  private long demanded;
+
   Challenges(ScheduledExecutorService eventLoop) {
     this.eventLoop = eventLoop;
   }
 
-  /** Returns the ping to send. */
-  Frame issue() {
+  /** Returns the ping to send. One that is not {@code isDemanded} only looks for the client. */
+  Frame issue(boolean isDemanded) {
+    demanded = isDemanded ? issued + 1 : demanded;
     return Frame.of(Frame.PING, ByteBuffer.allocate(Long.BYTES).putLong(++issued).array());
   }
 
@@ -39,9 +44,13 @@ final class Challenges {
     return met == issued;
   }
 
-  /** Tells whether all that have been issued so far are met in time. */
-  void await(Consumer<Boolean> then) {
-    var waiter = new Waiter(issued, then);
+  /** Tells whether all that have been issued so far, or only those demanded, are met in time. */
+  void await(boolean ofAll, Consumer<Boolean> then) {
+    var waiter = new Waiter(ofAll ? issued : demanded, then);
+    if (waiter.challenge() <= met) {
+      then.accept(true);
+      return;
+    }
     waiters.add(waiter);
     var _ = eventLoop.schedule(() -> giveUp(waiter), PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
   }
@@ -51,8 +60,10 @@ final class Challenges {
       long number = content.getLong(content.readerIndex());
       met = number <= issued ? Math.max(met, number) : met;
     }
-    while (waiters.peek() instanceof Waiter first && first.challenge() <= met) {
-      waiters.remove().then().accept(true);
+    for (Waiter waiter : List.copyOf(waiters)) {
+      if (waiter.challenge() <= met && waiters.remove(waiter)) {
+        waiter.then().accept(true);
+      }
     }
   }
 

@@ -14,6 +14,7 @@ import dev.troupe.topics.Position;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,8 +128,17 @@ final class SocketClient implements Client {
   /** The event loop must not wait for whatever depends on the answer. */
   @Override
   public CompletableFuture<Boolean> isConnected() {
+    return answerOf(outbox::lookForClose);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> probe() {
+    return answerOf(outbox::probe);
+  }
+
+  private static CompletableFuture<Boolean> answerOf(Consumer<Consumer<Boolean>> look) {
     var answer = new CompletableFuture<Boolean>();
-    outbox.lookForClose(isOpen -> Thread.startVirtualThread(() -> answer.complete(isOpen)));
+    look.accept(isOpen -> Thread.startVirtualThread(() -> answer.complete(isOpen)));
     return answer;
   }
 

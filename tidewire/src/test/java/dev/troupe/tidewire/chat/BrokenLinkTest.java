@@ -7,7 +7,9 @@ import static org.awaitility.Awaitility.await;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.Receipt;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +45,42 @@ class BrokenLinkTest {
     }
   }
 
+  /** W3064. The backend refuses every push that has the room "bad". */
+  @Test
+  void aPushThatIsRefusedHoldsUpNoOtherRooms(@TempDir Path folder) {
+    Class<?>[] messages = Chat.MESSAGES.toArray(Class<?>[]::new);
+    try (Node node =
+        Node.builder().unsafeSingleCopy().dataFolder(folder).messages(messages).start()) {
+      var chat = new Chat(node.awaitReady(PATIENCE), RestartLimit.DEFAULT, Chat.KEEP_POSTS, push());
+      List.of("bad", "hall").forEach(room -> chat.enroll("ada", room).join());
+      var ada = new Person(chat, "ada");
+      await().atMost(PATIENCE).until(() -> chat.sessionsNotYetPresent() == 0);
+      ada.connected = CompletableFuture::new;
+
+      var posts = new ArrayList<Position>();
+      for (int round = 0; round < 20; round++) {
+        post(chat, "bad");
+        posts.add(post(chat, "hall"));
+      }
+
+      posts.forEach(
+          it -> assertThat(pushedFor(it)).succeedsWithin(PATIENCE).isEqualTo(List.of("ada")));
+    }
+  }
+
+  private static Position post(Chat chat, String room) {
+    return await()
+        .atMost(PATIENCE)
+        .until(
+            () ->
+                chat.backend().publish(room, new Post("bot", "hi", 0), null).join()
+                        instanceof Receipt.Accepted it
+                    ? Optional.of(it.position())
+                    : Optional.<Position>empty(),
+            Optional::isPresent)
+        .orElseThrow();
+  }
+
   private List<String> pushedForAPostBy(Person author) throws Exception {
     return author.say("hall", "hello") instanceof Notice.Accepted accepted
         ? pushedFor(accepted.position()).get(PATIENCE.toSeconds(), TimeUnit.SECONDS)
@@ -63,7 +101,8 @@ class BrokenLinkTest {
   }
 
   private void onMissed(List<Missed> all) {
-    if (failuresLeft.getAndDecrement() > 0) {
+    if (failuresLeft.getAndDecrement() > 0
+        || all.stream().anyMatch(it -> it.room().equals("bad"))) {
       throw new IllegalStateException("The backend is down");
     }
     for (Missed missed : all) {

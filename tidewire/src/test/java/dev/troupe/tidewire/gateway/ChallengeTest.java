@@ -5,6 +5,7 @@ import static dev.troupe.tidewire.gateway.Talker.type;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.troupe.node.Node;
 import dev.troupe.process.Pid;
@@ -13,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.Scanner;
 import org.junit.jupiter.api.AfterEach;
@@ -81,6 +83,22 @@ class ChallengeTest {
     RawClient.pong(phone); // This one answers no challenge.
     assertThat(answer()).isIn("refused", "unconfirmed");
     assertThat(server.chat().roomsOf("ada").join()).containsKey("hall");
+
+    RawClient.pong(phone, challenge);
+
+    assertThat(ask("leave")).isEqualTo("done");
+  }
+
+  /** W3063. A push asks for a pong with each batch of posts. */
+  @Test
+  void alsoWhileLaterPingsForAPushAreOnTheirWay() throws IOException {
+    assertThat(type(laptop.ask("join", "hall"))).isEqualTo("done");
+    request("leave");
+    byte[] challenge = hear("(?s)\\x89\\x08(.{8})").getBytes(ISO_8859_1);
+    assertThat(answer()).isIn("refused", "unconfirmed");
+    await().atMost(PATIENCE).until(() -> server.chat().sessionsNotYetPresent() == 0);
+    var roll = server.chat().parts().witnesses().callRoll(List.of("ada"));
+    roll.join().answering().join();
 
     RawClient.pong(phone, challenge);
 

@@ -15,6 +15,7 @@ import dev.troupe.topics.Exporter;
 import dev.troupe.topics.Originals;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -47,8 +48,8 @@ public final class Absences implements Exporter<Post> {
   /** Beyond that, rooms with incomplete lists hold up their export. */
   private static final long MOST_BYTES_IN_DOUBT = Runtime.getRuntime().maxMemory() / 64;
 
-  private static final int BYTES_A_POST = 256;
-  private static final int BYTES_A_MEMBER = 96;
+  /** A look ends after so many failed calls, since the backend may be down for all rooms. */
+  private static final int FAILURES_A_LOOK = 8;
 
   private record Look() {}
 
@@ -114,6 +115,12 @@ public final class Absences implements Exporter<Post> {
         byRoom.computeIfAbsent(post.topic(), _ -> new ArrayList<>()).add(post);
       }
     }
+    for (String room : byRoom.keySet()) {
+      if (unanswered.isRefused(room)) { // So only that room waits, and the node's status names it.
+        throw new IllegalStateException(
+            "The push of earlier posts of room %s fails".formatted(room));
+      }
+    }
     Map<String, Roll> rolls = Fanout.readEach(byRoom.keySet(), this::rollOf).get();
     var members = new HashMap<String, List<String>>();
     rolls.forEach((room, roll) -> members.put(room, roll.users()));
@@ -146,15 +153,11 @@ public final class Absences implements Exporter<Post> {
             _ -> CompletableFuture.allOf(unanswered.of(room).toArray(CompletableFuture<?>[]::new)));
   }
 
-  private static long bytesOf(List<Event.Published<Post>> posts) {
-    return posts.stream()
-        .mapToLong(it -> BYTES_A_POST + (long) Character.BYTES * it.message().length())
-        .sum();
-  }
-
   private void doubt(String room, List<Event.Published<Post>> posts, List<String> told) {
     Doubt doubt = doubts.computeIfAbsent(room, _ -> new Doubt(told));
-    long bytes = bytesOf(posts) + (doubt.batches == 0 ? (long) BYTES_A_MEMBER * told.size() : 0);
+    long bytes =
+        Unanswered.bytesOf(posts)
+            + (doubt.batches == 0 ? (long) Unanswered.BYTES_A_MEMBER * told.size() : 0);
     doubt.told.retainAll(Set.copyOf(told));
     doubt.posts.addAll(posts);
     doubt.bytes += bytes;
@@ -174,11 +177,16 @@ public final class Absences implements Exporter<Post> {
       }
       Map<String, Roll> rolls = Fanout.readEach(counts.keySet(), this::rollOrDoubt).get();
       rolls.values().removeIf(roll -> !roll.isComplete());
-      if (!rolls.isEmpty()) {
-        settle(rolls, counts);
+      if (!rolls.isEmpty() && !isSettled(rolls, counts) && rolls.size() > 1) {
+        var rooms = new ArrayList<>(rolls.entrySet());
+        Collections.shuffle(rooms); // Or the same few that fail might always come first.
+        int failures = 0;
+        for (int at = 0; at < rooms.size() && failures < FAILURES_A_LOOK; at++) {
+          failures += isSettled(Map.ofEntries(rooms.get(at)), counts) ? 0 : 1;
+        }
       }
     } catch (Exception failure) {
-      LOG.debug("Some members who were offline cannot be told of yet", failure);
+      LOG.debug("The lists in doubt cannot be read yet", failure);
     }
   }
 
@@ -186,7 +194,7 @@ public final class Absences implements Exporter<Post> {
     return rollOf(room).exceptionally(_ -> new Roll(List.of(), false));
   }
 
-  private void settle(Map<String, Roll> rolls, Map<String, Integer> counts) throws Exception {
+  private boolean isSettled(Map<String, Roll> rolls, Map<String, Integer> counts) {
     lock.lock();
     try {
       var posts = new HashMap<String, List<Event.Published<Post>>>();
@@ -206,6 +214,10 @@ public final class Absences implements Exporter<Post> {
         bytesInDoubt -= doubt.bytes;
         doubt.settled.complete(null);
       }
+      return true;
+    } catch (Exception failure) {
+      LOG.debug("Some members who were offline cannot be told of yet", failure);
+      return false;
     } finally {
       lock.unlock();
     }
@@ -218,27 +230,44 @@ public final class Absences implements Exporter<Post> {
       throws Exception {
     var offline = new HashSet<String>();
     members.values().forEach(offline::addAll);
-    long bytes =
-        (long) BYTES_A_MEMBER * members.values().stream().mapToInt(List::size).sum()
-            + byRoom.values().stream().mapToLong(Absences::bytesOf).sum();
     Witnesses.Roll roll = witnesses.callRoll(offline).get();
     offline.removeAll(roll.connected());
     tellOf(offline, byRoom, members, originals);
-    unanswered.add(byRoom, members, roll, bytes);
+    unanswered.add(byRoom, members, roll);
   }
 
   private void tellOfTheSilent() {
-    for (Unanswered.Batch batch : unanswered.due()) {
-      lock.lock();
-      try {
-        tellOf(batch.silent.resultNow(), batch.posts, batch.members, earlier);
-        unanswered.settle(batch);
-      } catch (Exception failure) {
-        LOG.debug("Some members who did not answer cannot be told of yet", failure);
-        return;
-      } finally {
-        lock.unlock();
+    var failed = new HashSet<String>();
+    for (List<Unanswered.Part> call : unanswered.due()) {
+      String room = call.getFirst().room;
+      boolean hasItsTurn = call.size() > 1 || !failed.contains(room);
+      if (hasItsTurn && failed.size() < FAILURES_A_LOOK && !isTold(call)) {
+        failed.add(room);
       }
+    }
+  }
+
+  private boolean isTold(List<Unanswered.Part> call) {
+    var posts = new HashMap<String, List<Event.Published<Post>>>();
+    var members = new HashMap<String, List<String>>();
+    var silent = new HashSet<String>();
+    for (Unanswered.Part part : call) {
+      posts.put(part.room, part.posts);
+      members.put(part.room, part.members);
+      silent.addAll(part.members);
+    }
+    lock.lock();
+    try {
+      tellOf(silent, posts, members, earlier);
+      unanswered.onTold(call);
+      return true;
+    } catch (Exception failure) {
+      if (unanswered.onFailed(call)) {
+        LOG.warn("The push of room {} fails, so its export waits", call.getFirst().room, failure);
+      }
+      return false;
+    } finally {
+      lock.unlock();
     }
   }
 

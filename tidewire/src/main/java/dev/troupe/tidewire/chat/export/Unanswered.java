@@ -1,87 +1,139 @@
 package dev.troupe.tidewire.chat.export;
 
-import static java.util.stream.Collectors.toSet;
-
 import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.presence.Witnesses;
 import dev.troupe.topics.Event;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
- * The exported batches that have members who are connected, but have yet to answer a ping. Some
+ * The exported posts of rooms with members who are connected, but have yet to answer a ping. Some
  * link is always broken, so the export does not wait for them. Thread-safe.
  */
 final class Unanswered {
-  /** Its posts and members are by room. */
-  static final class Batch {
-    final Map<String, List<Event.Published<Post>>> posts;
-    final Map<String, List<String>> members;
+  private static final int BYTES_A_POST = 256;
+  static final int BYTES_A_MEMBER = 96;
 
-    /** Completes with the members who have not answered. */
-    final CompletableFuture<Set<String>> silent;
+  /** One room's part of an exported batch. */
+  static final class Part {
+    final String room;
+    final List<Event.Published<Post>> posts;
+
+    /** Once the roll has been called, only the silent ones. */
+    volatile List<String> members;
+
+    /** The parts of one batch have the same. */
+    private final Witnesses.Roll roll;
 
     private final CompletableFuture<Void> settled = new CompletableFuture<>();
-    private final long bytes;
+    private final long bytesOfPosts;
+    private volatile boolean isDue;
 
-    private Batch(
-        Map<String, List<Event.Published<Post>>> posts,
-        Map<String, List<String>> members,
-        CompletableFuture<Set<String>> silent,
-        long bytes) {
+    /** When the notifier last failed on it, by {@link #failures}, or 0. */
+    private volatile long failedAt;
+
+    private Part(
+        String room, List<Event.Published<Post>> posts, List<String> members, Witnesses.Roll roll) {
+      this.room = room;
       this.posts = posts;
       this.members = members;
-      this.silent = silent;
-      this.bytes = bytes;
+      this.roll = roll;
+      bytesOfPosts = bytesOf(posts);
     }
   }
 
-  private final Set<Batch> open = ConcurrentHashMap.newKeySet();
+  private final Set<Part> open = ConcurrentHashMap.newKeySet();
+  private final AtomicLong failures = new AtomicLong();
+
+  /** The rooms of which a part has failed by itself, and no other has passed since. */
+  private final Set<String> refused = ConcurrentHashMap.newKeySet();
+
+  static long bytesOf(List<Event.Published<Post>> posts) {
+    return posts.stream()
+        .mapToLong(it -> BYTES_A_POST + (long) Character.BYTES * it.message().length())
+        .sum();
+  }
 
   void add(
       Map<String, List<Event.Published<Post>>> posts,
       Map<String, List<String>> members,
-      Witnesses.Roll roll,
-      long bytes) {
-    CompletableFuture<Set<String>> silent =
-        roll.answering()
-            .thenApply(
-                some ->
-                    roll.connected().stream().filter(it -> !some.contains(it)).collect(toSet()));
-    var batch = new Batch(posts, members, silent, bytes);
-    open.add(batch);
-    var _ =
-        silent.thenAccept(
-            users -> {
-              if (users.isEmpty()) {
-                settle(batch);
-              }
-            });
+      Witnesses.Roll roll) {
+    posts.forEach(
+        (room, its) -> {
+          var part = new Part(room, its, members.getOrDefault(room, List.of()), roll);
+          open.add(part);
+          var _ = roll.answering().thenAccept(answering -> onAnswers(part, answering));
+        });
+  }
+
+  private void onAnswers(Part part, Set<String> answering) {
+    part.members =
+        part.members.stream()
+            .filter(it -> part.roll.connected().contains(it) && !answering.contains(it))
+            .toList();
+    if (part.members.isEmpty()) {
+      end(part);
+    } else {
+      part.isDue = true;
+    }
   }
 
   /**
-   * Those whose silent members must be told of. Each stays until it is {@linkplain #settle
-   * settled}.
+   * What must be told, by call. A part that has failed goes alone, and after those that failed
+   * earlier. Each stays until it {@linkplain #onTold is told}.
    */
-  List<Batch> due() {
-    return open.stream().filter(it -> !it.silent.getNow(Set.of()).isEmpty()).toList();
+  List<List<Part>> due() {
+    var batches = new IdentityHashMap<Witnesses.Roll, List<Part>>();
+    var failed = new ArrayList<Part>();
+    for (Part part : open) {
+      if (part.failedAt > 0) {
+        failed.add(part);
+      } else if (part.isDue) {
+        batches.computeIfAbsent(part.roll, _ -> new ArrayList<>()).add(part);
+      }
+    }
+    failed.sort(Comparator.comparingLong(it -> it.failedAt));
+    return Stream.concat(batches.values().stream(), failed.stream().map(List::of)).toList();
   }
 
-  void settle(Batch batch) {
-    open.remove(batch);
-    batch.settled.complete(null);
+  void onTold(List<Part> call) {
+    for (Part part : call) {
+      refused.remove(part.room);
+      end(part);
+    }
+  }
+
+  /** Returns whether that has shown a room to be at fault. */
+  boolean onFailed(List<Part> call) {
+    call.forEach(it -> it.failedAt = failures.incrementAndGet());
+    return call.size() == 1 && refused.add(call.getFirst().room);
+  }
+
+  boolean isRefused(String room) {
+    return refused.contains(room);
+  }
+
+  private void end(Part part) {
+    open.remove(part);
+    part.settled.complete(null);
   }
 
   /** All must complete before the room's posts so far are safe. */
   Stream<CompletableFuture<Void>> of(String room) {
-    return open.stream().filter(it -> it.posts.containsKey(room)).map(it -> it.settled);
+    return open.stream().filter(it -> it.room.equals(room)).map(it -> it.settled);
   }
 
   long bytes() {
-    return open.stream().mapToLong(it -> it.bytes).sum();
+    return open.stream()
+        .mapToLong(it -> it.bytesOfPosts + (long) BYTES_A_MEMBER * it.members.size())
+        .sum();
   }
 }

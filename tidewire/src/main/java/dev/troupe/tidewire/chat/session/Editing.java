@@ -17,7 +17,9 @@ import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Revision;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +28,19 @@ import org.jspecify.annotations.Nullable;
 final class Editing {
   private static final int MOST_WAITING = 64;
 
+  private record Place(String room, long number) {}
+
   private final Context<SessionMessage> self;
   private final ChatParts chat;
   private final Client client;
   private final Function<String, @Nullable Position> joinedAt;
   private final Supplier<Standing> standings;
   private final Queue<Request.OfAPost> waiting = new ArrayDeque<>(1);
+
+  /**
+   * The edits since which the client was challenged. One that is far behind needs only one pong.
+   */
+  private final Set<Place> noted = HashSet.newHashSet(1);
 
   /** {@code joinedAt} gives null for a room that the user is not known to be in. */
   Editing(
@@ -98,7 +107,9 @@ final class Editing {
             return;
           }
           // The client may have given this connection up, and have made that edit on another.
-          client.challenge();
+          if (!isNoted(request.room(), step.undoes().getAsLong())) {
+            client.challenge();
+          }
           self.onComplete(
               client.isConnected(),
               isThere -> {
@@ -109,6 +120,14 @@ final class Editing {
                 }
               });
         });
+  }
+
+  /** It is noted from now on. */
+  private boolean isNoted(String room, long edit) {
+    if (noted.size() > MOST_WAITING) {
+      noted.clear();
+    }
+    return !noted.add(new Place(room, edit));
   }
 
   /** The user may have been removed while the hooks were asked. */

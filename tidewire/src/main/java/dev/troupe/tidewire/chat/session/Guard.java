@@ -99,8 +99,7 @@ public final class Guard {
     if (!(clients.get(session) instanceof WatchedClient client)) {
       return CompletableFuture.completedFuture(false);
     }
-    client.challenge();
-    return client.isConnected();
+    return client.probe();
   }
 
   /**

@@ -280,6 +280,11 @@ final class WatchedClient extends AtomicInteger implements Client {
   }
 
   @Override
+  public CompletableFuture<Boolean> probe() {
+    return client.probe();
+  }
+
+  @Override
   public void onDismissed() {
     client.onDismissed();
   }
