@@ -681,7 +681,13 @@ Those marked *open* are not, or not wholly, fixed.
 - [W2880](W2880-the-checker-overlooks-an-open-gap.md). The chat's checker overlooks a gap that moves nothing
 - [W2881](W2881-a-removed-users-deletion-is-carried-out.md). A removed user's deletion is carried out after the removal's answer
 - [T2882](T2882-times-go-back-in-a-lost-topic.md). A message's time goes back if a topic in memory is lost as the clocks are set back (*open*)
-- [W2883](W2883-a-removed-users-signal-arrives.md). A removed user's signal arrives after the removal's answer (*open*)
+- [W2883](W2883-a-removed-users-signal-arrives.md). A removed user's signal arrives after the removal's answer
+- [W3060](W3060-a-sign-in-waits-for-nodes-that-are-not-admitted.md). A sign-in waits in silence beside nodes that are not admitted
+- [W3061](W3061-a-slow-nodes-connections-are-not-counted.md). The connections of a slow node are not counted
+- [W3062](W3062-a-cut-off-node-lists-old-members.md). The API of a node that is cut off lists members of any age
+- [W3063](W3063-with-push-a-late-client-cannot-leave.md). With push on, a client that is far behind cannot leave
+- [W3064](W3064-a-refused-push-stops-other-rooms.md). One refused push stops the push and the export of other rooms
+- [T3065](T3065-a-relay-replays-what-has-expired.md). A relay replays messages that have long expired
 - [W1221](W1221-an-upgrade-hides-a-removed-stay.md). After an upgrade, a stay that ended by a removal is skipped in silence (*open*)
 - [W1222](W1222-a-gap-at-a-position-of-no-epoch.md). A gap at a position of no epoch makes a durable room seem to change its epoch
 - [W1223](W1223-the-last-posts-of-a-stay-never-come.md). The last posts of a stay never come while agreed reads are stuck
@@ -752,7 +758,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [W1851](W1851-an-erasure-goes-on-after-its-204.md). An erasure goes on after its 204
 - [W1852](W1852-an-erasure-runs-after-a-long-wait.md). An erasure runs after a long wait
 - [W1853](W1853-a-delete-ignores-part-of-its-request.md). A `DELETE` ignores part of its request
-- [W1854](W1854-a-held-erasure-takes-later-posts.md). An erasure that a proxy has held takes later posts (*open*)
+- [W1854](W1854-a-held-erasure-takes-later-posts.md). An erasure that a proxy has held takes later posts
 - [W1855](W1855-a-stranger-stays-by-trickling.md). A stranger stays for 85 minutes by trickling
 - [W2150](W2150-an-erasure-behind-a-balancer-never-ends.md). An erasure behind a balancer never ends
 - [D2151](D2151-a-crowd-of-huge-pages-ends-a-stream.md). A crowd that reads huge messages ends a stream (*open*)

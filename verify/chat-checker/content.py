@@ -35,7 +35,7 @@ RULES = {
     "signal": "only members send and hear signals and marks (CHAT-12, API-6, CNV-5)",
     "removed": "after a removal's 204, no post or edit of that user's connections is published (API-6, EDT-8)",
     "let-in": "no addition without If-Match undoes a removal, however long it was held (API-7)",
-    "held": "a held change of a member without If-Match undoes no later one (CHAT-4, API-8)",
+    "held": "a held edit, or change of a member without If-Match, undoes no later one (CHAT-4, API-8)",
     "disconnect": "after a disconnection's 204 the user's connections are closed (API-5, EDT-8)",
     "online": "in calm, presence and the count of connections are right within 3 s (CHAT-6, STA-11, API-10)",
     "retention": "the last change of a room's limits stands (RET-1, RET-2, EDT-9)",
@@ -231,8 +231,8 @@ class Content:
                 holds = len(found) <= len(tries) and len(set(firsts)) == len(firsts)
                 holds &= all(any(other is not it and other.sent <= it.answered for other in possible) for it in accepted if it.answer["repeat"])
                 entries = [self.posts[(tries[0].room, *at)] for at in found]
-                # Without a position, a key need not outlast both its post and a minute.
-                loose = tries[0].kind == "post" and "after" not in tries[0].fields
+                # Without a position, a client's key need not outlast both its post and a minute. The server API demands a tag then.
+                loose = tries[0].kind == "post" and "after" not in tries[0].fields and not tries[0].by_api
                 self.check("key", holds and all(loose and one["doubted"] <= other["seen"] for one, other in zip(entries, entries[1:])), tries[-1].sent, story)
                 for one, other in zip(entries, entries[1:] + [None]):
                     if loose and (other or any(one["doubted"] < it.sent < one["sent"] + KEYS for it in tries)):
@@ -500,7 +500,11 @@ class Content:
             removal = self.undone_removal(it) if it.by_api and it.kind == "join" and not it.fields["tag"] else None
             if removal:
                 self.check("let-in", it.outcome != "done", it.sent, lambda: f"{it} of {it.user!r} in {it.room!r} has undone {removal}")
-            elif it.fields.get("held") and not it.fields["tag"] and not it.refused:
+            elif it.fields.get("held") and it.kind == "edit":
+                edits = self.entry[it.room, it.fields["number"]]["edits"] if it.outcome == "accepted" and not it.answer["repeat"] else ()
+                undone = [edit for edit in edits if edit["sent"] > it.sent and edit["number"] < it.answer["number"]]
+                self.check("held", not undone, it.sent, lambda: f"{it} in {it.room!r} has undone {brief(undone[-1])}")
+            elif it.fields.get("held") and it.kind in ("join", "leave") and not it.fields["tag"] and not it.refused:
                 changes = [other for other in self.changes[it.user, it.room][:-1] if other is not it and other.sent <= it.answered]
                 undone = [other for other in changes if other.kind != it.kind and other.outcome == "done" and it.sent < other.sent and other.answered < it.began
                           and all(same.over <= other.answered for same in changes if same.kind == it.kind)]

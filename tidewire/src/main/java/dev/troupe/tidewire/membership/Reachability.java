@@ -1,8 +1,11 @@
 package dev.troupe.tidewire.membership;
 
 import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
 import dev.troupe.node.Node;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -23,6 +26,18 @@ public final class Reachability {
     absent.remove(node.id().name());
     node.cluster().reachable().stream().map(Member::name).forEach(absent::remove);
     return List.copyOf(absent);
+  }
+
+  /** The names of this node and the members in reach. One that has restarted must be admitted. */
+  public static Set<String> servingFor(Node node) {
+    var names = new HashSet<>(Set.of(node.id().name()));
+    Optional<View> view = node.cluster().view();
+    for (Member other : node.cluster().reachable()) {
+      if (view.isEmpty() || view.get().holds(other.id())) {
+        names.add(other.name());
+      }
+    }
+    return names;
   }
 
   /** Whether a listing of shared state lacks no key. */

@@ -246,6 +246,19 @@ class MissedStaysTest {
     assertThat(returnAfterANewJoin()).containsExactly("next");
   }
 
+  /** W2880. */
+  @Test
+  void itsGapReachesToTheNextStay() {
+    home.writeUnheard(new Effect.In(ROOM, home.post("before")), new Effect.Out(ROOM, null, false));
+    Position missed = home.post("missed");
+
+    join();
+    laptop.signIn(chat);
+
+    await().atMost(PATIENCE).until(() -> laptop.events.stream().anyMatch(this::isLiveInTheRoom));
+    assertThat(laptop.events).contains(new Event.Gap<>(ROOM, missed, Event.Cause.EVICTED));
+  }
+
   /** W1151. */
   @Test
   void alsoOneThatBeganWhereAnEarlierStayHadLeftTheClient() {

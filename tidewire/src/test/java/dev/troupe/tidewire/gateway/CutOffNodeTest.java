@@ -7,8 +7,13 @@ import static org.awaitility.Awaitility.await;
 import dev.troupe.names.Placement;
 import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.lease.Lease;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +37,46 @@ class CutOffNodeTest {
           .until(() -> !ada.isOpen() || !ada.heard().isEmpty());
       assertThat(ada.heard()).isEmpty();
       assertThat(ada.closeCode()).isEqualTo(1013);
+    }
+  }
+
+  /** W3060. A node without its disk cannot be admitted while the third is away. */
+  @Test
+  void soDoesOneThatReachesOnlyANodeThatIsNotAdmitted(@TempDir Path folder) throws Exception {
+    try (var servers = new StallingServers(folder, 3, Hooks.none())) {
+      servers.signIn(0, "ada", "hall").close();
+      var cluster = servers.server(0).node().cluster();
+      List.of(1, 2).forEach(node -> servers.server(node).close());
+      await().atMost(PATIENCE).until(() -> cluster.reachable().isEmpty());
+      Files.move(folder.resolve("cluster/n1/data"), folder.resolve("lost"));
+      servers.startAgain(1);
+      await().atMost(PATIENCE).until(() -> cluster.reachable().size() == 1);
+
+      Talker ada = servers.connect(0).offer(servers.token("ada"));
+
+      await().atMost(Duration.ofSeconds(40)).until(() -> !ada.isOpen()); // All end after 60 s.
+      assertThat(ada.heard()).isEmpty();
+      assertThat(ada.closeCode()).isEqualTo(1013);
+    }
+  }
+
+  /** W3061 and W3062. */
+  @Test
+  void aSlowNodesClientsCountAndACutOffOneListsNoMembers(@TempDir Path folder) throws Exception {
+    try (var servers = new StallingServers(folder, 3, Hooks.none())) {
+      servers.signIn(1, "ada", "hall");
+      var backend = servers.server(0).chat().backend();
+      Callable<Map<String, Integer>> count = () -> backend.sessionsOf(List.of("ada")).join();
+      await().atMost(PATIENCE).until(count, Map.of("ada", 1)::equals);
+
+      servers.stall(Duration.ofMillis(1400), 0, 1);
+      assertThat(count.call()).containsEntry("ada", 1);
+
+      servers.stall(PATIENCE, 0, 1, 2);
+      await().atMost(PATIENCE).until(servers.server(0).node().cluster()::reachable, List::isEmpty);
+      assertThat(backend.listMembers("hall"))
+          .failsWithin(PATIENCE)
+          .withThrowableOfType(ExecutionException.class);
     }
   }
 

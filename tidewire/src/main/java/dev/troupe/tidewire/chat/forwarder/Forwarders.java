@@ -12,11 +12,11 @@ import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.room.Room;
 import dev.troupe.tidewire.lease.Leases;
 import dev.troupe.tidewire.membership.Memberships;
+import dev.troupe.tidewire.membership.Reachability;
 import dev.troupe.tidewire.stays.Revision;
 import dev.troupe.tidewire.stays.Stays;
 import dev.troupe.topics.EntityTopics;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -208,8 +208,7 @@ public final class Forwarders {
 
     @Override
     public void onMessage(Context<Optional<NodeEvent>> self, Optional<NodeEvent> event) {
-      var nodes = new HashSet<>(Set.of(node.id().name()));
-      node.cluster().reachable().forEach(member -> nodes.add(member.name()));
+      Set<String> nodes = Reachability.servingFor(node);
       if (node.cluster().view().orElse(null) instanceof View view
           && (view.number() != lastView || !nodes.equals(lastNodes))) {
         lastView = view.number();

@@ -40,6 +40,9 @@ public final class Witnesses {
    */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
+  /** A count is no push, so it waits until a node that is not merely slow is out of reach. */
+  private static final Duration FOR_A_COUNT = Duration.ofSeconds(5);
+
   /** A client that takes longer to answer a ping counts as gone too. */
   private static final Duration FOR_CLIENTS = Duration.ofSeconds(3);
 
@@ -65,7 +68,7 @@ public final class Witnesses {
       implements Behavior<WhichLive> {
     @Override
     public void onStart(Context<WhichLive> self) {
-      self.idleTimeout(PATIENCE);
+      self.idleTimeout(FOR_A_COUNT);
     }
 
     @Override
@@ -107,7 +110,7 @@ public final class Witnesses {
 
   /** How many sessions each of these users has, if any. It fails if a presence cannot be read. */
   public CompletableFuture<Map<String, Integer>> sessionsOf(Collection<String> users) {
-    return presenceOfEach(users).thenCompose(present -> confirm(present, false));
+    return presenceOfEach(users).thenCompose(present -> confirm(present, false, FOR_A_COUNT));
   }
 
   /** The same, but a connection may have broken unnoticed, so it pings their clients too. */
@@ -115,8 +118,9 @@ public final class Witnesses {
     return presenceOfEach(users)
         .thenCompose(
             present -> {
-              var answering = confirm(present, true).thenApply(Map::keySet);
-              return confirm(present, false).thenApply(it -> new Roll(it.keySet(), answering));
+              var answering = confirm(present, true, PATIENCE).thenApply(Map::keySet);
+              return confirm(present, false, PATIENCE)
+                  .thenApply(it -> new Roll(it.keySet(), answering));
             });
   }
 
@@ -126,7 +130,7 @@ public final class Witnesses {
   }
 
   private CompletableFuture<Map<String, Integer>> confirm(
-      Map<String, Map<Pid<?>, Boolean>> present, boolean asksClients) {
+      Map<String, Map<Pid<?>, Boolean>> present, boolean asksClients, Duration forNodes) {
     var byNode = new HashMap<NodeId, List<Present>>();
     present.forEach(
         (user, sessions) -> {
@@ -139,7 +143,7 @@ public final class Witnesses {
     var counts = new ConcurrentHashMap<String, Integer>();
     return CompletableFuture.allOf(
             byNode.entrySet().stream()
-                .map(it -> ask(it.getKey(), List.copyOf(it.getValue()), asksClients))
+                .map(it -> ask(it.getKey(), List.copyOf(it.getValue()), asksClients, forNodes))
                 .map(
                     answer ->
                         answer.thenAccept(
@@ -151,10 +155,11 @@ public final class Witnesses {
         .thenApply(_ -> Map.copyOf(counts));
   }
 
-  private CompletableFuture<Living> ask(NodeId other, List<Present> sessions, boolean asksClients) {
-    Duration patience = asksClients ? PATIENCE.plus(FOR_CLIENTS) : PATIENCE;
+  private CompletableFuture<Living> ask(
+      NodeId other, List<Present> sessions, boolean asksClients, Duration forNodes) {
+    Duration patience = asksClients ? forNodes.plus(FOR_CLIENTS) : forNodes;
     return node.cluster()
-        .launch(other.name(), WITNESS, true, PATIENCE)
+        .launch(other.name(), WITNESS, true, forNodes)
         .thenCompose(
             witness ->
                 witness.<Living>ask(reply -> new WhichLive(sessions, reply, asksClients), patience))

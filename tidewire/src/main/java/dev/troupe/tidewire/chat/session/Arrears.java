@@ -323,7 +323,11 @@ final class Arrears {
       return false;
     }
     if (mayLackPosts) {
-      tellGap(room, after, end, Event.Cause.EVICTED);
+      // Where the stay's end is not known, only the next one's start is surely beyond the hole.
+      boolean goesOnAtOnce = stay.until() == null && rejoined.contains(stay.ended());
+      Position to =
+          goesOnAtOnce && nextStart != null && nextStart.offset() > end.offset() ? nextStart : end;
+      tellGap(room, after, to, Event.Cause.EVICTED);
     }
     owed.remove(stay.ended());
     beginNow.remove(room);

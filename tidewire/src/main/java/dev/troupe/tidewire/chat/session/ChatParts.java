@@ -21,6 +21,7 @@ import dev.troupe.tidewire.conversation.ReadMarks;
 import dev.troupe.tidewire.conversion.Conversion;
 import dev.troupe.tidewire.lease.Leases;
 import dev.troupe.tidewire.membership.Memberships;
+import dev.troupe.tidewire.membership.Reachability;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.History;
 import dev.troupe.topics.Position;
@@ -85,7 +86,7 @@ public record ChatParts(
     return isOverloaded() || node.lateness().backlog().toSeconds() >= 1;
   }
 
-  boolean reachesMostNodes() {
+  public boolean reachesMostNodes() {
     return 2 * nodesInReach() > nodes();
   }
 
@@ -94,7 +95,7 @@ public record ChatParts(
   }
 
   private int nodesInReach() {
-    return 1 + node.cluster().reachable().size();
+    return Reachability.servingFor(node).size();
   }
 
   private int nodes() {
