@@ -6,6 +6,10 @@
 
 **Cause.** A move hands the last time on, and a durable topic has it on disk. A topic in memory loses it with its epoch.
 
-**Why it is open.** No fix has been tried. Nothing of such a topic outlasts its node, so the time would have to be stored.
+**Fix.** Each node notes how far the agreed time had come when it surely went back (`AgreedTime.peakMillis`). A topic whose name shows that it had an owner begins its next epoch no earlier.
 
-**Test.** `TimesOfMessagesTest#andAcrossTheDeathOfATopicInMemory` is marked.
+**Test.** `TimesOfMessagesTest#andAcrossTheDeathOfATopicInMemory` was marked.
+
+**Cost.** Such a topic's times stand still until the clocks have caught up, also if it had no message while they were ahead.
+
+**Still open.** A topic that nothing remembers cannot be told from a new one: after a restart of all nodes, or after [minutes of disuse](T1138-an-unused-topic-forgets-its-epoch.md). Nor does a node that has started since know the peak. `#norDoTheyGoBackAcrossARestartOfAll` is marked. To store the peak and begin every topic there would mend that. But then clocks that were a year ahead for seconds would have all topics in memory show one wrong time for a year, and `#butANewTopicHasThePresentTime` forbids that.

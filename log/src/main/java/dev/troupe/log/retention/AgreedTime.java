@@ -25,6 +25,9 @@ final class AgreedTime {
 
   private static final long A_STEP_MILLIS = 1_000;
 
+  /** Another node may go by the old time for so much longer than this one. */
+  private static final long TO_NOTICE_MILLIS = 3_000;
+
   /** The stamps may stray so far from the steady clock before that counts as a step. */
   private static final long JITTER_MILLIS = 250;
 
@@ -61,6 +64,11 @@ final class AgreedTime {
   /** Whether that goes back to clocks which have left no doubt of their median. */
   private volatile boolean isConfirmedSurely;
 
+  /** The last {@link #reachedLead} of a majority. */
+  private long lastReachedLead = Cutoff.NO_TIME;
+
+  private volatile long peakMillis;
+
   AgreedTime(LongSupplier nanoTime, LongSupplier wallMillis) {
     this.nanoTime = nanoTime;
     this.wallMillis = wallMillis;
@@ -78,6 +86,11 @@ final class AgreedTime {
   /** See {@link Time#agreedMillis}. Any thread may ask. */
   long agreedMillis() {
     return isConfirmedSurely ? steadyMillis() + confirmedLead : 0;
+  }
+
+  /** How far most clocks may have come before they were set back, or 0. Any thread may ask. */
+  long peakMillis() {
+    return peakMillis;
   }
 
   /** A time that most members' clocks have passed. Any thread may ask. */
@@ -161,6 +174,10 @@ final class AgreedTime {
     reachedLead = isOfMajority ? least[known.size() - majority] : Cutoff.NO_TIME;
     if (isOfMajority) {
       agreed = new Lead(least[majority - 1], most[majority - 1]);
+      if (most[known.size() - majority] + A_STEP_MILLIS < lastReachedLead) {
+        peakMillis = Math.max(peakMillis, steadyMillis() + lastReachedLead + TO_NOTICE_MILLIS);
+      }
+      lastReachedLead = reachedLead;
       confirm(most[known.size() - majority], least[majority - 1]);
     } else if (!known.isEmpty()) {
       long latest = Math.max(agreed.most(), most[known.size() - 1]);

@@ -138,6 +138,11 @@ public final class RetentionTerms {
     return time.agreedMillis();
   }
 
+  /** See {@link AgreedTime#peakMillis}. */
+  public long peakMillis() {
+    return time.peakMillis();
+  }
+
   /** For how many milliseconds the stamps have had no step. Ask right after {@link #stamp}. */
   public long steadyFor() {
     return time.steadyFor();

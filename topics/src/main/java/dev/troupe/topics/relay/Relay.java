@@ -506,7 +506,7 @@ final class Relay extends Upstream {
   }
 
   private void lookAt(RelayTail kept) {
-    if (tail == kept && kept.takeWasAsked()) {
+    if (tail == kept && kept.staysOn()) {
       after(TAIL_LASTS, () -> lookAt(kept));
     } else if (tail == kept) {
       dropTail();

@@ -15,11 +15,15 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>Invariant: it has consecutive messages of one epoch, and ends where its relay stands.
  */
 final class RelayTail {
+  /** Only the owner knows what has expired, so it is asked again however many readers come. */
+  private static final int MOST_LOOKS = 2;
+
   private final AtomicLong bytesOfAll;
   private final long mostOfAll;
   private final List<TopicEntry> entries = new ArrayList<>();
   private Position after;
   private int bytes;
+  private int looks;
   private boolean wasAsked = true;
 
   /** It begins empty, at the relay's position. */
@@ -29,11 +33,11 @@ final class RelayTail {
     this.mostOfAll = mostOfAll;
   }
 
-  /** Whether a reader has come since the last call. */
-  boolean takeWasAsked() {
+  /** Whether a reader has come since the last call, and it is not too old. */
+  boolean staysOn() {
     boolean was = wasAsked;
     wasAsked = false;
-    return was;
+    return was && ++looks <= MOST_LOOKS;
   }
 
   Position end() {

@@ -164,6 +164,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
   /** Has messages dated by most members' clocks, and not by this node's alone. */
   public void dateBy(LogService agreeing) {
     dates = agreeing::millisAt;
+    parts.links().time().takePeaksFrom(agreeing::peakMillis);
   }
 
   /**

@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class LatestTime {
 
   private final AtomicBoolean isShared = new AtomicBoolean();
   private volatile @Nullable LongConsumer notes;
+  private volatile LongSupplier peaks = () -> 0;
 
   LatestTime(TaskEngine engine, Collection<Link> links, long millisSince1970) {
     this.engine = engine;
@@ -47,6 +49,15 @@ public final class LatestTime {
   /** The microseconds since 1970. */
   public long micros() {
     return steadyMicros() + lead.get();
+  }
+
+  /** The latest date that a message may have got before the clocks were set back, or 0. */
+  public long peakMillis() {
+    return peaks.getAsLong();
+  }
+
+  public void takePeaksFrom(LongSupplier clocks) {
+    peaks = clocks;
   }
 
   /** Goes on from the last note of an earlier start, and makes notes once it is shared. */

@@ -80,6 +80,20 @@ class CrowdThatCatchesUpTest {
     assertThat(second).containsExactly("d", "e", "Live");
   }
 
+  /** T3065. */
+  @Test
+  void readersThatKeepComingGetNothingThatHasLongExpired() {
+    for (long second = 0; second < TopicCluster.AMPLE.age().toSeconds() + 10; second += 2) {
+      var _ = readAfter(posts.get(2));
+      cluster.runFor(ofSeconds(2));
+    }
+
+    List<String> last = readAfter(posts.get(2));
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(last).doesNotContain("d", "e").endsWith("Live");
+  }
+
   private void post(String text) {
     posts.add(cluster.post(0, "lobby", text));
   }

@@ -67,8 +67,8 @@ class TimesOfMessagesTest {
     assertThat(times.get(3)).isCloseTo(nodes.millis(), within(500L));
   }
 
+  /** T2882. */
   @Test
-  @KnownBug("T2882")
   void andAcrossTheDeathOfATopicInMemory() {
     setAllClocks(Duration.ofMinutes(1));
     place(1, false);
@@ -77,6 +77,28 @@ class TimesOfMessagesTest {
     setAllClocks(Duration.ZERO);
     nodes.cluster.machine(1).kill();
     nodes.simulation.runFor(Duration.ofSeconds(10));
+    say(false);
+
+    assertThat(times(false).getLast()).isGreaterThanOrEqualTo(first);
+  }
+
+  @Test
+  void butANewTopicHasThePresentTime() {
+    setAllClocks(Duration.ofMinutes(1));
+    setAllClocks(Duration.ZERO);
+    say(false);
+
+    assertThat(times(false).getLast()).isCloseTo(nodes.millis(), within(500L));
+  }
+
+  @Test
+  @KnownBug("T2882")
+  void norDoTheyGoBackAcrossARestartOfAll() {
+    setAllClocks(Duration.ofMinutes(1));
+    say(false);
+    long first = times(false).getLast();
+    setAllClocks(Duration.ZERO);
+    nodes.restartAs(nodes.cluster.name);
     say(false);
 
     assertThat(times(false).getLast()).isGreaterThanOrEqualTo(first);
