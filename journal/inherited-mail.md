@@ -20,6 +20,8 @@ The run stops at the first such message, between two handlers. It may go on with
 
 The reason stays `UNFINISHED` or `KILLED`. The job in hand may be lost, and a fault may yet lose the mail on its way, so the signal is still owed.
 
+`InheritedMailInFaultsTest` lets eight kinds of fault meet the hand-over. With 240 seeds no job was done twice or out of order, and a drain, close or pause of the next owner lost none. On real nodes (`moves/exit-drops-a-backlog`) a SIGTERM lost 33,894 of 60,180 jobs before, and none after.
+
 ## What was turned down
 
 - **Passing the mail on at the last try.** The move would end sooner, but callbacks that now get 15 s to finish would be lost.

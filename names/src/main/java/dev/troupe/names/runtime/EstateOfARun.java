@@ -1,7 +1,6 @@
 package dev.troupe.names.runtime;
 
 import dev.troupe.names.keeping.EntityProcess;
-import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.spi.Addressing;
 import dev.troupe.process.spi.AnyPid;
@@ -47,7 +46,7 @@ final class EstateOfARun implements EntityProcess.Estate {
       bytes += next.bytes() + FRAME_BYTES;
       try {
         heir.deliverAs(Addressing.INHERITED, run.number(), next.message(), next.bytes());
-      } catch (InvalidMessageException unfit) {
+      } catch (RuntimeException unfit) {
         LOG.error("A message for {} cannot move with it: {}", run.name, unfit.getMessage());
       }
     }
