@@ -698,7 +698,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [R1166](R1166-a-test-stops-a-child-that-has-not-begun.md). A test of supervisors may stop a child that has not begun to start
 - [D1081](D1081-a-node-with-a-full-disk-cannot-start.md). A node whose disk is full exits at its start
 - [C1031](C1031-a-set-of-coded-parts-is-refused.md). A set is refused although each class in it can be compared
-- [C1032](C1032-a-wildcard-reply-cannot-be-widened.md). A reply to a wildcard or a `Recipient` cannot be widened (*open*)
+- [C1032](C1032-a-wildcard-reply-cannot-be-widened.md). A reply to a wildcard or a `Recipient` cannot be widened
 - [C1033](C1033-another-pid-spoils-a-widened-reply.md). A call with a widened reply is unreadable beside another pid
 - [S1110](S1110-one-member-ends-a-removed-nodes-retention.md). One member that asks for as much ends a removed node's retention
 - [D1260](D1260-every-late-commit-is-hedged.md). When all seats are behind, every commit goes to all five

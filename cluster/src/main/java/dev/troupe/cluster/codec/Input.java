@@ -37,6 +37,16 @@ public final class Input {
     return this;
   }
 
+  /** Reads other bytes in the same manner. */
+  Input like(byte[] source) {
+    Input other = new Input().wrap(source, 0, source.length);
+    other.onlyPlain = onlyPlain;
+    other.isStored = isStored;
+    other.owner = owner;
+    other.isKey = isKey;
+    return other;
+  }
+
   /** Lets go of the array. */
   public void release() {
     wrap(NOTHING, 0, 0);

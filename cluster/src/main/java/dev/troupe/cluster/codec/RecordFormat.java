@@ -11,6 +11,7 @@ import dev.troupe.process.message.Shape;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -102,8 +103,23 @@ final class RecordFormat extends NamedFormat {
     } finally {
       in.owner = outer;
     }
-    marks.readRest(in, start, depth);
+    try {
+      marks.readRest(in, start, depth);
+    } catch (DecodeException otherMarks) {
+      return read(kind, withTwins(in, start, depth, otherMarks), expected, codec, depth);
+    }
     return hasDefaultArguments && in.defaultArguments != defaultArguments ? frozen(record) : record;
+  }
+
+  /** Passes over the record, and gives a copy of it that has its {@link TwinMarks twins}. */
+  private Input withTwins(Input in, int start, int depth, DecodeException ifNone) {
+    in.wrap(in.array(), start, in.advance(0) + in.remaining() - start);
+    Skipper.skipFields(in, depth);
+    byte[] copy = Arrays.copyOfRange(in.array(), start, in.advance(0));
+    if (!marks.twins.putTwinsInto(copy, depth)) {
+      throw ifNone;
+    }
+    return in.like(copy);
   }
 
   /** A default argument's collections are Kotlin's own, which no sender has copied. */

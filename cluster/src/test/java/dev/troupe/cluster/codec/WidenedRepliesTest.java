@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
 import dev.troupe.process.Recipient;
 import dev.troupe.process.TypeName;
 import dev.troupe.process.runtime.Engine;
@@ -40,6 +40,9 @@ class WidenedRepliesTest {
   record ToWildcard(Pid<? super Set<Long>> reply) {}
 
   @TypeName("test.Ask")
+  record ToStrings(Pid<? super Set<String>> reply) {}
+
+  @TypeName("test.Ask")
   record Either(Pid<? super Set<Integer>> reply, Pid<? super Set<String>> errors) {}
 
   private final Engine engine =
@@ -59,12 +62,14 @@ class WidenedRepliesTest {
   /** C1032. */
   @Test
   void aWildcardNeverGetsTheOldNumbers() {
-    assertThatThrownBy(() -> this.<Set<Long>>call(ToWildcard::new))
+    Pid<Set<Long>> process = engine.spawn((_, _) -> {});
+
+    assertThatThrownBy(() -> call(_ -> new ToWildcard(process)))
         .hasMessageContaining("Narrow.reply is a pid that takes values of another type");
   }
 
+  /** C1032. */
   @Test
-  @KnownBug("C1032")
   void aReplyToAWildcardIsConverted() {
     assertThatCode(() -> assertThat(this.<Set<Long>>call(ToWildcard::new)).isEqualTo(Set.of(7L)))
         .doesNotThrowAnyException();
@@ -89,6 +94,30 @@ class WidenedRepliesTest {
     assertThat(answer.join()).isEqualTo(Set.of(7));
   }
 
+  @Test
+  void theSameVersionGetsTheCallsOwnPidAndAnotherOneThatEndsWithIt() {
+    var replies = new ArrayList<Pid<Set<Long>>>();
+    var _ = engine.<Object>spawn((_, _) -> {}).<Set<Long>>ask(replies::add, Duration.ofMinutes(1));
+    PidMapping mapping = (_, number) -> engine.pid(number);
+    var request = new ToWildcard(replies.getFirst());
+    Codec own = new Codec(mapping).register(ToWildcard.class);
+    byte[] bytes = own.encode(request);
+    var twin = new Codec(mapping).register(Narrow.class).decode(bytes, Narrow.class).reply;
+    var down = engine.whenDown(twin);
+
+    assertThat(own.decode(bytes, ToWildcard.class)).isEqualTo(request);
+    assertThat(own.encode(request)).isEqualTo(bytes);
+    assertThat(down).isNotDone();
+    replies.getFirst().send(Set.of(7L));
+    assertThat(down.join()).isEqualTo(Reason.NORMAL);
+  }
+
+  @Test
+  void aWildcardOfOtherElementsFailsTheCall() {
+    assertThatThrownBy(() -> this.<Set<String>>call(ToStrings::new))
+        .hasStackTraceContaining("found a java.lang.Integer in ToStrings.reply");
+  }
+
   /** C1033. */
   @Test
   void eachPidOfARequestIsJudgedAlone() {
@@ -101,7 +130,7 @@ class WidenedRepliesTest {
     var replies = new ArrayList<Pid<R>>();
     CompletableFuture<R> answer =
         engine.<Object>spawn((_, _) -> {}).<R>ask(replies::add, Duration.ofMinutes(1));
-    PidMapping mapping = (_, _) -> replies.getFirst();
+    PidMapping mapping = (_, number) -> engine.pid(number);
     Object sent = request.apply(replies.getFirst());
     byte[] bytes = new Codec(mapping).register(sent.getClass()).encode(sent);
     new Codec(mapping).register(Narrow.class).decode(bytes, Narrow.class).reply.send(Set.of(7));

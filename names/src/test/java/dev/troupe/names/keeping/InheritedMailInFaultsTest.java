@@ -68,7 +68,9 @@ class InheritedMailInFaultsTest {
             });
     Simulation simulation = cluster.simulation();
     List<Kept<Job>> clerks =
-        IntStream.range(0, CLERKS).mapToObj(id -> cluster.node(0).<Job>kept("clerk", "" + id)).toList();
+        IntStream.range(0, CLERKS)
+            .mapToObj(id -> cluster.node(0).<Job>kept("clerk", "" + id))
+            .toList();
     var downs = new ArrayList<CompletableFuture<Reason>>();
     for (Kept<Job> clerk : clerks) {
       var first = cluster.await(clerk.start(Placement.on("n1")));
