@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -41,7 +42,9 @@ final class Moves {
   private final Courier courier;
   private final Crew background = new Crew();
   private final Map<Route, ClientLog> tripLogs = new ConcurrentHashMap<>();
-  private final long startedAt;
+
+  /** When the last start of this node went, in microseconds. Later trips are meant for this one. */
+  private final long lastWentAt;
 
   /** The moves that bring clients to this start of the node are those from first up to own. */
   private final int first;
@@ -58,9 +61,11 @@ final class Moves {
     this.hosting = new Hosting(stage.world());
     this.sharesFolder = plan.oneClock();
     this.courier = new Courier(stage, plan.addresses());
-    startedAt = Math.round(now * 1e6);
     int past = hosting.movesBy(now);
-    first = IntStream.range(0, past).filter(this::stopsThisNode).max().orElse(0);
+    OptionalInt last = IntStream.range(0, past).filter(this::stopsThisNode).max();
+    first = last.orElse(0);
+    lastWentAt =
+        last.isEmpty() ? Long.MIN_VALUE : Math.round(hosting.moves().get(first).fault().at() * 1e6);
     int all = hosting.moves().size();
     own = IntStream.range(past, all).filter(this::stopsThisNode).findFirst().orElse(all);
   }
@@ -84,7 +89,7 @@ final class Moves {
 
   /** Starts what runs for as long as the node does. */
   void start() {
-    var trips = new Trips(crowd, hosting, this::tripsTo, startedAt);
+    var trips = new Trips(crowd, hosting, this::tripsTo, lastWentAt);
     crowd.travelBy(trips);
     stage.chat().addEntrance(() -> !crowd.isOver());
     background.start("taking in trips", trips::receive);

@@ -46,18 +46,21 @@ final class Trips {
   private final Hosting hosting;
   private final Whereabouts whereabouts;
   private final IntFunction<ClientLog> logTo;
-  private final long startedAt;
+  private final long since;
   private final Map<Long, CompletableFuture<Answer>> joins = new ConcurrentHashMap<>();
   private final AtomicLong joinsAsked = new AtomicLong();
 
-  /** With the log that goes to each node, for a start of this one at so many microseconds. */
-  Trips(Crowd crowd, Hosting hosting, IntFunction<ClientLog> logTo, long startedAt) {
+  /**
+   * With the log that goes to each node, for a start of this one that takes what is sent since so
+   * many microseconds.
+   */
+  Trips(Crowd crowd, Hosting hosting, IntFunction<ClientLog> logTo, long since) {
     this.crowd = crowd;
     this.stage = crowd.stage();
     this.whereabouts = crowd.whereabouts();
     this.hosting = hosting;
     this.logTo = logTo;
-    this.startedAt = startedAt;
+    this.since = since;
   }
 
   /** Sends a client that has no session on its way. The caller holds its lock, and retires it. */
@@ -178,7 +181,7 @@ final class Trips {
       int user = Popularity.user(client);
       int device = Popularity.device(client);
       if (kind == Line.SENT) {
-        isOld = numbers[0] < startedAt;
+        isOld = numbers[0] < since;
       } else if (kind == Line.WENT) {
         whereabouts.note(
             client, new Trip((int) numbers[0], (int) numbers[1], (int) numbers[2], numbers[3]));
