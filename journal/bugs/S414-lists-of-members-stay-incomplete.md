@@ -28,6 +28,8 @@ Every running node has the same disk and gets the same messages in both. So a re
 
 **Narrowed.** The second option is built (`MarkInMemory`). A store copies its mark to `/dev/shm` before it confirms a commit, with the start that vouches for it. If the next start finds that the folder has come as far, and the cluster knows the same start as the last, it vouches at once. So `kill -9`, the kernel's killer and a crash of the JVM leave no doubt. A power cut or a new pod still does, which is why this stays open. A snapshot that includes the machine's memory is not noticed, as it is not in a running node. A folder that is deleted after a crash leaves its file until the next node starts on that machine.
 
-The chat could do without an operator after a power cut too, since its lists can be made again from the users' records. That needs a read which says that only missing disks are in its way, and a `Backfill` for each such event. It was not built.
+**The chat no longer waits.** Its lists can be made again from the users' records. `State.disksInTheWay` names the missing disks once nothing else keeps agreed reads unsure, and every member knows that they are gone. `Backfill` then makes a pass over all lists and records, and notes those disks. From then on lists are read without them. The pass first waits until each list's homes agree, or a write from before the crashes could arrive after its check. A further lost disk needs a further pass.
 
-**Test.** `CrashOfAllTest` and `MarkInMemoryTest` cover crashes of processes. `FormerMembersTest#aCrashOfAllWithOneLostDiskLeavesAgreedReadsSure` is marked. `RestartInDoubtTest` checks the problem.
+**Cost.** That pass, with one agreed read for each room, and two further methods in the API. Lists are incomplete until it ends, and afterwards whenever a member is away, since the crashed disks stay in doubt. The pass was not timed on a large cluster. `status` still lists the problem, since the application's other agreed reads have it.
+
+**Test.** `CrashOfAllTest` and `MarkInMemoryTest` cover crashes of processes. `MemberListsTest#listsThatMissingDisksKeepInDoubtAreMadeAgain`, `FormerMembersTest#aSetThatIsMadeAgainIsSureWithoutThatDiskButNotWithoutTheNext` and the case `quorums/lists-stay-incomplete` cover the lists. `FormerMembersTest#aCrashOfAllWithOneLostDiskLeavesAgreedReadsSure` is marked, for data that cannot be made again. `RestartInDoubtTest` checks the problem.

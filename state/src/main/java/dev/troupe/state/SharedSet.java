@@ -1,5 +1,6 @@
 package dev.troupe.state;
 
+import dev.troupe.process.NodeId;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -52,6 +53,15 @@ public interface SharedSet<E> extends Shared<Set<E>, SharedSet.Change<E>> {
    * other nodes hold writes in place of the homes.
    */
   default CompletableFuture<Agreed<Excerpt<E>>> agreedExcerpt(int limit) {
+    return agreedExcerpt(limit, Set.of());
+  }
+
+  /**
+   * The same for a set that you have made again from its source since {@link State#disksInTheWay}
+   * named these disks. If its elements are strings or numbers, the result can be {@link
+   * Agreed#byAllHomes} without them, and may then lack earlier writes of which they had a copy.
+   */
+  default CompletableFuture<Agreed<Excerpt<E>>> agreedExcerpt(int limit, Set<NodeId> without) {
     return readAgreed()
         .thenApply(all -> new Agreed<>(Excerpt.of(all.value(), limit), all.byAllHomes()));
   }

@@ -1,5 +1,6 @@
 package dev.troupe.state;
 
+import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -129,6 +130,16 @@ public interface State {
    */
   default Set<String> formerHolders() {
     return Set.of();
+  }
+
+  /**
+   * The {@link #formerHolders}, if only their disks keep agreed reads from being {@link
+   * Agreed#byAllHomes}, and otherwise none. That is so after crashes beside a lost disk, until an
+   * operator gives it up. No later write rests on them, so data that is derived need not wait: make
+   * it again, and read it with {@link SharedSet#agreedExcerpt(int, Set)}.
+   */
+  default CompletableFuture<Set<NodeId>> disksInTheWay() {
+    return CompletableFuture.completedFuture(Set.of());
   }
 
   /** This node's figures. */

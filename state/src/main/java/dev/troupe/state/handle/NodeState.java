@@ -7,6 +7,7 @@ import dev.troupe.cluster.codec.OmittedFields;
 import dev.troupe.cluster.codec.TypeNames;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
 import dev.troupe.state.Kind;
 import dev.troupe.state.Page;
 import dev.troupe.state.Presence;
@@ -121,6 +122,11 @@ public final class NodeState implements State {
   @Override
   public Set<String> formerHolders() {
     return gateway.protocol().formerHolders();
+  }
+
+  @Override
+  public CompletableFuture<Set<NodeId>> disksInTheWay() {
+    return gateway.disksInTheWay();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.troupe.state.handle;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.troupe.process.NodeId;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.Page;
 import dev.troupe.state.SharedSet;
@@ -14,6 +15,7 @@ import dev.troupe.state.read.Scan;
 import dev.troupe.state.store.Slice;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** An element is a segment of its rows' place, so a write touches no other element. */
@@ -83,11 +85,13 @@ final class SetHandle<E> extends ElementsHandle<E> implements SharedSet<E>, Obse
   }
 
   @Override
-  public CompletableFuture<Agreed<Excerpt<E>>> agreedExcerpt(int limit) {
+  public CompletableFuture<Agreed<Excerpt<E>>> agreedExcerpt(int limit, Set<NodeId> without) {
     Scan scan = location.counting(limit);
     return hasOnePlaceForEach()
-        ? new AgreedRead<>(location.gateway(), scan, slice -> excerptOf(slice, limit)).start()
-        : SharedSet.super.agreedExcerpt(limit);
+        ? new AgreedRead<>(
+                location.gateway(), scan, slice -> excerptOf(slice, limit), Set.copyOf(without))
+            .start()
+        : SharedSet.super.agreedExcerpt(limit, without);
   }
 
   private boolean hasOnePlaceForEach() {

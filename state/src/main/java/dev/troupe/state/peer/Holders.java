@@ -101,7 +101,9 @@ public final class Holders {
   /** The names of the former members. The copies of a write are under distinct names. */
   private volatile Set<String> former = Set.of();
 
-  private int formerRunning;
+  private List<NodeId> formerStarts = List.of();
+  private List<NodeId> formerRunning = List.of();
+  private long formerSince;
   private List<Long> ownWriters = List.of();
   private boolean startedWhole;
   private boolean wasSetAside;
@@ -125,23 +127,50 @@ public final class Holders {
     return holders;
   }
 
-  /** Asks all members afresh, so it misses no write that has been acknowledged by now. */
-  public void callRoll(String key, Consumer<Roll> done) {
+  /**
+   * Asks all members afresh, so it misses no write that has been acknowledged by now, unless one of
+   * the former members in {@code without} had a copy.
+   */
+  public void callRoll(String key, Set<NodeId> without, Consumer<Roll> done) {
     Call call = nextCall();
     call.waiting.add(
         () ->
             done.accept(
                 peers.hasJoined()
-                    ? roll(peers.view().shardOf(key), call)
+                    ? roll(peers.view().shardOf(key), call, without)
                     : new Roll(List.of(), copies, copies)));
   }
 
-  private Roll roll(int shard, Call call) {
+  /** See {@link dev.troupe.state.State#disksInTheWay}. */
+  public void findDisksInTheWay(Consumer<Set<NodeId>> done) {
+    Call call = nextCall();
+    call.waiting.add(
+        () -> {
+          boolean areInTheWay =
+              doAllKnowTheFormer(call)
+                  && IntStream.range(0, homesSince.length)
+                      .anyMatch(shard -> !roll(shard, call, Set.of()).isConclusive(0));
+          done.accept(areInTheWay ? Set.copyOf(formerStarts) : Set.of());
+        });
+  }
+
+  /** From then on no write counts a copy on a former member. */
+  private boolean doAllKnowTheFormer(Call call) {
+    long since = Math.max(formerSince, peers.view().number());
+    return peers.view().members().values().stream()
+        .map(Member::id)
+        .filter(member -> !member.equals(peers.self()))
+        .map(words::get)
+        .allMatch(word -> word != null && word.answeredCall >= call.number && word.view >= since);
+  }
+
+  private Roll roll(int shard, Call call, Set<NodeId> without) {
     int away = peers.view().members().size() - peers.membersInReach().size();
-    int counted = former.size();
-    int inDoubt = disksInDoubt(shard);
+    Set<String> missing = namesOf(formerStarts, without);
+    int counted = missing.size();
+    int inDoubt = disksInDoubt(shard, missing);
     // So many may have had a write among themselves, even if only their disks are missing.
-    int unasked = counted + inDoubt >= copies ? counted : formerRunning;
+    int unasked = counted + inDoubt >= copies ? counted : namesOf(formerRunning, without).size();
     int missingDisks = counted - unasked + inDoubt;
     return new Roll(holders(shard, call.number), away + unasked, copies - missingDisks);
   }
@@ -159,7 +188,7 @@ public final class Holders {
   }
 
   /** The copies of a write are under distinct names, so none is counted twice. */
-  private int disksInDoubt(int shard) {
+  private int disksInDoubt(int shard, Set<String> missing) {
     var doubted = new HashSet<String>();
     peers.view().horizon().givenUp().forEach(node -> doubted.add(node.name()));
     for (Member member : peers.membersInReach()) {
@@ -167,7 +196,7 @@ public final class Holders {
         doubted.add(member.name());
       }
     }
-    doubted.removeAll(former);
+    doubted.removeAll(missing);
     doubted.removeIf(peers::isAway);
     return doubted.size();
   }
@@ -223,7 +252,7 @@ public final class Holders {
 
   private void endDoubts(Call call) {
     for (int shard = 0; shard < homesSince.length; shard++) {
-      Roll roll = roll(shard, call);
+      Roll roll = roll(shard, call, Set.of());
       if (roll.holders().isEmpty() && roll.isConclusive(0)) {
         vouched.set(shard);
       }
@@ -273,8 +302,21 @@ public final class Holders {
 
   /** These former members have not handed over, and some of them may still run. */
   public void onFormerMembers(List<NodeId> all, List<NodeId> running) {
-    former = all.stream().map(NodeId::name).collect(Collectors.toUnmodifiableSet());
-    formerRunning = (int) running.stream().map(NodeId::name).distinct().count();
+    if (!all.equals(formerStarts)) {
+      formerSince = peers.view().number() + 1; // The view that lists them comes next.
+    }
+    former = namesOf(all, Set.of());
+    formerStarts = all;
+    formerRunning = running;
+  }
+
+  private static Set<String> namesOf(List<NodeId> starts, Set<NodeId> without) {
+    return starts.isEmpty()
+        ? Set.of()
+        : starts.stream()
+            .filter(start -> !without.contains(start))
+            .map(NodeId::name)
+            .collect(Collectors.toUnmodifiableSet());
   }
 
   /** The names of the former members that have not handed over. Thread-safe. */
@@ -288,7 +330,7 @@ public final class Holders {
         former.isEmpty()
             || (peers.membersInReach().size() == peers.view().members().size()
                 && IntStream.range(0, homesSince.length)
-                    .allMatch(shard -> former.size() + disksInDoubt(shard) < copies));
+                    .allMatch(shard -> former.size() + disksInDoubt(shard, former) < copies));
     if (!areFew && former.size() < copies) {
       refresh();
     }

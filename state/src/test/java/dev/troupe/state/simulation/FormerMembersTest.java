@@ -14,6 +14,7 @@ import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.SharedSet;
+import dev.troupe.state.SharedSet.Excerpt;
 import dev.troupe.state.StateUnavailableException;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.service.StateService;
@@ -146,12 +147,40 @@ class FormerMembersTest {
     start();
     Machine lost = others().getFirst();
     await(rooms(lost).add("hall"));
-    simulation.machines().forEach(Machine::crash);
-    lost.emptyDisk();
-    simulation.machines().forEach(Machine::start);
-    simulation.runFor(ofSeconds(60));
+    crashAllAndEmpty(lost);
 
     assertThat(read(lost)).isEqualTo(new Agreed<>(Set.of("hall"), true));
+  }
+
+  /** S414. */
+  @Test
+  void aSetThatIsMadeAgainIsSureWithoutThatDiskButNotWithoutTheNext() {
+    start();
+    Machine reader = homes().getFirst();
+    assertThat(await(StateCluster.state(reader.node()).disksInTheWay())).isEmpty();
+    Set<NodeId> first = Set.of(crashAllAndEmpty(others().getFirst()));
+
+    assertThat(await(StateCluster.state(reader.node()).disksInTheWay())).isEqualTo(first);
+    await(rooms(reader).add("hall"));
+    simulation.runFor(ofSeconds(5));
+    assertThat(await(rooms(reader).agreedExcerpt(9)).byAllHomes()).isFalse();
+    assertThat(await(rooms(reader).agreedExcerpt(9, first)))
+        .isEqualTo(new Agreed<>(new Excerpt<>(List.of("hall"), 1), true));
+
+    crashAllAndEmpty(others().getFirst());
+
+    assertThat(await(rooms(reader).agreedExcerpt(9, first)).byAllHomes()).isFalse();
+    assertThat(await(StateCluster.state(reader.node()).disksInTheWay())).hasSize(2);
+  }
+
+  /** S414. The one that is away may still count a copy on the lost disk. */
+  @Test
+  void noDiskIsInTheWayWhileAMemberIsAway() {
+    start();
+    crashAllAndEmpty(others().getFirst());
+    simulation.network().isolate(others().getLast());
+
+    assertThat(await(StateCluster.state(homes().getFirst().node()).disksInTheWay())).isEmpty();
   }
 
   /** D5. The others have heard of each folder since its snapshot. */
@@ -357,6 +386,15 @@ class FormerMembersTest {
     var scenario = new ReplacedZoneScenario(simulation, ofSeconds(600));
     simulation.start(scenario, ReplacedZoneScenario.MACHINES);
     simulation.runUntilPasses(ofSeconds(60), scenario::checkProgress);
+  }
+
+  private NodeId crashAllAndEmpty(Machine lost) {
+    NodeId last = lost.node().id();
+    simulation.machines().forEach(Machine::crash);
+    lost.emptyDisk();
+    simulation.machines().forEach(Machine::start);
+    simulation.runFor(ofSeconds(60));
+    return last;
   }
 
   private void acceptLoss() {

@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.chat.member;
 
+import dev.troupe.process.NodeId;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.SharedSet;
 import dev.troupe.tidewire.chat.Chat;
@@ -8,6 +9,7 @@ import dev.troupe.tidewire.membership.Memberships;
 import dev.troupe.tidewire.membership.SharedReads;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ public final class MemberLists {
   final Memberships memberships;
   private final CompletableFuture<Void> backfilled = new CompletableFuture<>();
   private final SharedReads<Members> lists = new SharedReads<>(this::read);
+  private volatile Set<NodeId> rebuiltWithout = Set.of();
 
   public MemberLists(Memberships memberships) {
     this.memberships = memberships;
@@ -46,6 +49,11 @@ public final class MemberLists {
   /** See {@link Backfill}. No list is complete before. */
   public CompletableFuture<Void> backfilled() {
     return backfilled;
+  }
+
+  /** All lists were brought into line after these disks had gone, so none needs them. */
+  void onRebuiltWithout(Set<NodeId> disks) {
+    rebuiltWithout = disks;
   }
 
   public CompletableFuture<Members> list(String room) {
@@ -68,7 +76,7 @@ public final class MemberLists {
   private CompletableFuture<Members> read(String room) {
     boolean isWhole = backfilled.isDone();
     return of(room)
-        .agreedExcerpt(Chat.MAX_LISTED)
+        .agreedExcerpt(Chat.MAX_LISTED, rebuiltWithout)
         .orTimeout(FOR_AGREEMENT.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionallyCompose(
             _ -> of(room).excerpt(Chat.MAX_LISTED).thenApply(all -> new Agreed<>(all, false)))

@@ -6,7 +6,9 @@ import static org.awaitility.Awaitility.await;
 
 import dev.troupe.log.RecordStore;
 import dev.troupe.node.Node;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.state.Agreed;
 import dev.troupe.state.Kind;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
@@ -21,10 +23,13 @@ import dev.troupe.tidewire.stays.Stays;
 import dev.troupe.topics.Position;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -119,6 +124,25 @@ class MemberListsTest {
     assertThat(rooms).allMatch(it -> chat.parts().memberLists().of(it).contains("ada").join());
   }
 
+  /** S414. Shared state's part is in {@code FormerMembersTest}. */
+  @Test
+  void listsThatMissingDisksKeepInDoubtAreMadeAgain() {
+    var missing = new AtomicReference<Set<NodeId>>(Set.of());
+    var chat =
+        new Chat(Detour.of(Node.class, node, "state", _ -> lacking(missing)), RestartLimit.DEFAULT);
+    chat.enroll("ada", "hall").join();
+    assertThat(membersOf(chat, "hall")).containsExactly("ada");
+    SharedSet<String> list = node.state().set("members/hall", String.class);
+
+    for (String lost : List.of("n4", "n5")) {
+      list.remove("ada").join();
+      list.add("stranger").join();
+      missing.set(Set.of(new NodeId(lost, 1)));
+
+      assertThat(membersOf(chat, "hall")).containsExactly("ada");
+    }
+  }
+
   @Test
   void aNewClusterMakesNoSuchPass() {
     var listings = new AtomicInteger();
@@ -154,6 +178,30 @@ class MemberListsTest {
     chat.enroll("cy", "hall").join();
 
     assertThat(membersOf(chat, "hall")).containsExactly("cy");
+  }
+
+  /** A state whose agreed reads are sure only without those disks. */
+  private State lacking(AtomicReference<Set<NodeId>> missing) {
+    Detour.Change doubted =
+        read -> {
+          boolean isSure = ((Set<?>) read.arguments().getLast()).containsAll(missing.get());
+          return ((CompletableFuture<?>) read.call())
+              .thenApply(it -> new Agreed<>(((Agreed<?>) it).value(), isSure));
+        };
+    State state =
+        Detour.of(
+            State.class,
+            node.state(),
+            "set",
+            set -> Detour.of(SharedSet.class, set.call(), "agreedExcerpt", doubted));
+    state =
+        Detour.of(
+            State.class,
+            state,
+            "formerHolders",
+            _ -> missing.get().stream().map(NodeId::name).collect(Collectors.toSet()));
+    return Detour.of(
+        State.class, state, "disksInTheWay", _ -> CompletableFuture.completedFuture(missing.get()));
   }
 
   /** Ada's record has them, and no list does. */
