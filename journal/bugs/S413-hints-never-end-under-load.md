@@ -37,7 +37,10 @@ With stalls of 1.2 s at least 446 shards always had hints. With one `set` among 
 
 **Cost.** For 5 s after most nodes have been slow, or this one has stalled, a request can wait up to a second for a home that has just died.
 
-**What is left.** Stalls of over a second, or of a few nodes only, still leave hints. `StallingHomesTest#soThereIsIfEachStallsForOverASecond` is marked.
+**Third fix.** Stalls of over a second still leave hints, and must: they keep writes within their deadline. A backup needs no moment without any, only that those from before its start are home. So `HintAges` tells up to what time every home has confirmed a node's hints, and `status --wait` waits until that is after its own start. It then no longer says that data is on its way home. A node of 0.1.0 is still judged by its count.
 
-**What would do.** While homes stall, hints are what keeps writes within their deadline. A backup needs no moment without any, only that those from before its start are home.
-`status` could tell the age of the oldest hint. That changes what the fault runs call whole, and was not built.
+With one node after another stalling for 1.5 s, no moment was free of hints, and those from before any moment were home within 11 s. At first that took 19 s: a home often confirms a hash before the holder's next stock has it.
+
+**Test.** `StallingHomesTest#ifEachStallsForOverASecondTheHintsFromBeforeAnyMomentGetHome` also reads each earlier write from each home. It replaces the marked test, which demanded a moment without hints. `#aHintGrowsOlderForAsLongAsOneHomeLacksIt` has the other side.
+
+**Cost.** Up to 32 hashes for each shard with hints, and a field in each node's vitals. `status --wait` now waits for hints, which it did not before. The fault runs still call a cluster whole only in a moment without hints, so on starved cores they can fail as before.

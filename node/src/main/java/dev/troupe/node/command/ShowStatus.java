@@ -54,7 +54,14 @@ final class ShowStatus extends AdminCommand {
   /** Under load some write is always on its way. Only those from before this command count. */
   private boolean isWell(long waited) {
     var status = target.ask("status", Map.of());
-    return status.path("problems").isEmpty() && status.path("unsettledMillis").asLong(0) <= waited;
+    return status.path("problems").isEmpty()
+        && status.path("unsettledMillis").asLong(0) <= waited
+        && status.findValues("handingOverMillis").stream().allMatch(it -> it.asLong(0) <= waited);
+  }
+
+  private static boolean handsOver(Vitals vitals, long waited) {
+    return vitals.handingOver() > 0
+        && !(vitals.handingOverMillis() instanceof Long age && age <= waited);
   }
 
   private void print(Status status, long waited) {
@@ -88,7 +95,7 @@ final class ShowStatus extends AdminCommand {
         (node, others) -> say("%s is out of reach of %s", node, String.join(", ", others)));
     List<String> handingOver =
         status.members().stream()
-            .filter(row -> row.vitals() instanceof Vitals vitals && vitals.handingOver() > 0)
+            .filter(row -> row.vitals() instanceof Vitals vitals && handsOver(vitals, waited))
             .map(Status.Row::name)
             .toList();
     if (!handingOver.isEmpty()) {

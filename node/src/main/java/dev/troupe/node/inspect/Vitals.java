@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  * @param backupsMembers the names in the view of the backup that it runs on, if it does
  * @param newestVersion the wire version of its release
  * @param lostRecords the durable messages of which it has found no sound copy, in words
+ * @param handingOverMillis how old that data is at most. A node of 0.1.0 does not say
  */
 public record Vitals(
     InspectedNode.Phase phase,
@@ -79,7 +80,8 @@ public record Vitals(
     boolean soundBackup,
     Set<String> backupsMembers,
     int newestVersion,
-    List<String> lostRecords) {
+    List<String> lostRecords,
+    @Nullable Long handingOverMillis) {
   private static final int EXPORTS_NAMED = 5;
 
   /** A node of an older version says nothing of what it has given up, or is behind on. */
@@ -134,7 +136,8 @@ public record Vitals(
         subject.restoration().seemsSound(subject),
         subject.restoration().members(subject),
         Versions.NEWEST,
-        subject.log().lostRecords());
+        subject.log().lostRecords(),
+        subject.state().ageOfHints().toMillis());
   }
 
   private static String inWords(StuckExport export) {

@@ -75,7 +75,8 @@ class SurveyAilmentsTest {
             false,
             Set.of(),
             0,
-            List.of()),
+            List.of(),
+            0L),
         Object::toString);
   }
 }

@@ -124,6 +124,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private volatile boolean handedOver;
   private volatile List<Integer> shardsBehind = List.of();
   private volatile List<Integer> shardsLagging = List.of();
+  private volatile long hintsHomeAsOf;
   private volatile Condition condition = new Condition(0, 0, 0, 0, 0, 0, true, List.of());
 
   /** See {@link dev.troupe.state.StateMetrics} and {@link CatchUp#awaited}. */
@@ -431,6 +432,11 @@ public final class StateProtocol implements Protocol<StateMessage> {
     return shardsLagging;
   }
 
+  /** See {@link HintedHandoff#hintsHomeAsOf}, as of a moment ago. Thread-safe. */
+  public long hintsHomeAsOf() {
+    return hintsHomeAsOf;
+  }
+
   private void review() {
     View view = peers.view();
     catchUp.review();
@@ -456,6 +462,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     }
     shardsBehind = List.copyOf(behind);
     shardsLagging = antiEntropyClient.shardsLagging();
+    hintsHomeAsOf = hintedHandoff.hintsHomeAsOf();
     condition =
         new Condition(
             mutator.writtenBytes(),

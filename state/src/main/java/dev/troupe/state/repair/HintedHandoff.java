@@ -40,6 +40,8 @@ public final class HintedHandoff {
   /** A heal brings back a hundred peers at once, and one round serves many. */
   private static final Duration AFTER_PEER_UP = Duration.ofMillis(20);
 
+  private static final long LONG_AGO = Duration.ofDays(365).toNanos();
+
   private record Stock(Map<Integer, Long> hashes, Map<Integer, List<Long>> writers, long rows) {
     static Stock of(FactStore store) {
       Map<Integer, Long> hashes = store.hashes();
@@ -53,6 +55,8 @@ public final class HintedHandoff {
     }
   }
 
+  private final Host<?> host;
+  private final HintAges ages;
   private final StatePeers peers;
   private final Holders holders;
   private final StoreQueue queue;
@@ -83,6 +87,8 @@ public final class HintedHandoff {
       StoreQueue queue,
       RepairTraffic traffic,
       int copies) {
+    this.host = host;
+    ages = new HintAges(host.nanoTime() - LONG_AGO);
     this.peers = peers;
     this.holders = holders;
     this.queue = queue;
@@ -100,6 +106,11 @@ public final class HintedHandoff {
   /** How many shards that live elsewhere it had facts of at the last round. */
   public int shardsToHandOver() {
     return (int) stock.hashes.keySet().stream().filter(shard -> !peers.isHome(shard)).count();
+  }
+
+  /** All that it held of such shards at this time has reached their homes. */
+  public long hintsHomeAsOf() {
+    return ages.homeAsOf(shard -> peers.view().group(shard).homes());
   }
 
   /** Whether it has found, in this view, that it holds nothing but its own shards. */
@@ -126,6 +137,7 @@ public final class HintedHandoff {
     if (!takingStock && peers.hasJoined()) {
       takingStock = true;
       long view = peers.view().number();
+      long askedAt = host.nanoTime();
       // A node that is about to go must count the writes that it has queued.
       JobQueue line = peers.isAboutToGo() ? queue.clients() : queue.repair();
       line.run(
@@ -139,6 +151,9 @@ public final class HintedHandoff {
               noteDebts();
             }
             stockView = view;
+            if (view == peers.view().number()) {
+              dateHints(askedAt);
+            }
             owed.keySet().retainAll(stock.hashes.keySet());
             payCovered();
             holders.onStock(taken.hashes.keySet());
@@ -147,6 +162,18 @@ public final class HintedHandoff {
           },
           () -> takingStock = false);
     }
+  }
+
+  /** A home that has pulled may have confirmed a hash before any stock had it. */
+  private void dateHints(long takenAt) {
+    var hints = new HashMap<>(stock.hashes);
+    hints.keySet().removeIf(peers::isHome);
+    ages.onStock(hints, takenAt);
+    hints.forEach(
+        (shard, hash) ->
+            peers.homesInReach(shard).stream()
+                .filter(home -> isCovered(home, shard, hash))
+                .forEach(home -> ages.onCovered(shard, home.name(), hash)));
   }
 
   private void noteDebts() {
@@ -173,12 +200,14 @@ public final class HintedHandoff {
   /** Confirmations hold for one view. */
   public void onView() {
     covered.clear();
+    ages.reset(host.nanoTime() - LONG_AGO);
     round();
   }
 
   /** Its confirmations no longer hold: its stream has ended, or it is catching up anew. */
   public void distrust(NodeId peer) {
     covered.remove(peer);
+    ages.distrust(peer.name());
   }
 
   /** A home has what this node held. */
@@ -187,6 +216,7 @@ public final class HintedHandoff {
       Map<Integer, Long> ofPeer = covered.computeIfAbsent(from, _ -> new HashMap<>());
       for (Holding holding : confirmation.holdings()) {
         ofPeer.put(holding.shard(), holding.hash());
+        ages.onCovered(holding.shard(), from.name(), holding.hash());
         boolean isInStock = stock.hashes.getOrDefault(holding.shard(), 0L) == holding.hash();
         if (stockView == confirmation.view() && (isInStock || confirmation.heldIn() == stockView)) {
           pay(holding.shard(), from.name());

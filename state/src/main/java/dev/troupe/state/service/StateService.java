@@ -27,6 +27,7 @@ import dev.troupe.state.protocol.StateProtocol;
 import dev.troupe.state.read.Scan;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -239,6 +240,13 @@ public final class StateService implements AutoCloseable {
   /** See {@link StateProtocol#shardsLagging}. */
   public List<Integer> shardsLagging() {
     return gateway.protocol().shardsLagging();
+  }
+
+  /** No write that this node keeps for a home which lacks it is older than this. */
+  public Duration ageOfHints() {
+    return gateway.protocol().condition().shardsToHandOver() == 0
+        ? Duration.ZERO
+        : Duration.ofNanos(gateway.nanoTime() - gateway.protocol().hintsHomeAsOf());
   }
 
   /** The nodes without which some of this node's shards cannot be read, as of a moment ago. */

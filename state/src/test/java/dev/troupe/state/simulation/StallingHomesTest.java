@@ -5,10 +5,13 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.Write;
+import dev.troupe.state.service.StateService;
 import dev.troupe.state.simulation.TimedCluster.Costs;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,10 +45,31 @@ class StallingHomesTest {
     assertThat(fewestHintsAmongStallsOf(400)).isZero();
   }
 
+  /** S413. There is then no such moment, and a backup needs none. */
   @Test
-  @KnownBug("S413")
-  void soThereIsIfEachStallsForOverASecond() {
-    assertThat(fewestHintsAmongStallsOf(1_500)).isZero();
+  void ifEachStallsForOverASecondTheHintsFromBeforeAnyMomentGetHome() {
+    assertThat(fewestHintsAmongStallsOf(1_500)).isPositive();
+    int before = written;
+    int waited = 0;
+
+    for (int stall = 8; oldestHint().toMillis() > waited; stall++) {
+      assertThat(waited).isLessThan(15_000);
+      waited += stall(stall, 1_500);
+    }
+
+    assertThat(shardsToHandOver()).isPositive();
+    assertThat(areOnAllHomes(before)).isTrue();
+  }
+
+  @Test
+  void aHintGrowsOlderForAsLongAsOneHomeLacksIt() {
+    cluster.start(5);
+    setSync("n0", 60_000);
+    writeFor(500);
+
+    simulation.runFor(ofMillis(10_000));
+
+    assertThat(oldestHint()).isBetween(ofMillis(10_000), ofMillis(12_500));
   }
 
   private int fewestHintsAmongStallsOf(int millis) {
@@ -54,13 +78,40 @@ class StallingHomesTest {
     int fewest = Integer.MAX_VALUE;
 
     for (int stall = 0; stall < 8; stall++) {
-      setSync("n" + stall % 5, millis);
-      writeFor(millis + 100);
-      setSync("n" + stall % 5, 40);
-      writeFor(500);
+      stall(stall, millis);
       fewest = stall < 3 ? fewest : Math.min(fewest, shardsToHandOver());
     }
     return fewest;
+  }
+
+  /** Returns how many milliseconds have passed. */
+  private int stall(int turn, int millis) {
+    setSync("n" + turn % 5, millis);
+    writeFor(millis + 100);
+    setSync("n" + turn % 5, 40);
+    writeFor(500);
+    return millis + 600;
+  }
+
+  /** It cuts all nodes off first, so that nothing more is handed over. */
+  private boolean areOnAllHomes(int keys) {
+    simulation.machines().forEach(simulation.network()::isolate);
+    var reads = new ArrayList<CompletableFuture<Boolean>>();
+    for (int key = keys - 1_000; key < keys; key++) {
+      for (String home : StateCluster.state(simulation.machine(0).node()).homes("key" + key)) {
+        var own = StateCluster.state(simulation.machine(home).node()).replica(home);
+        reads.add(own.set("key" + key, Integer.class).contains(1));
+      }
+    }
+    simulation.runUntil(ofMillis(10_000), () -> reads.stream().allMatch(Future::isDone));
+    return reads.stream().allMatch(CompletableFuture::join);
+  }
+
+  private Duration oldestHint() {
+    return simulation.nodes().stream()
+        .map(node -> node.part(StateService.class).ageOfHints())
+        .max(Duration::compareTo)
+        .orElseThrow();
   }
 
   /** S430. It took only 2,048 rows a sync, and its readers waited behind the rest. */
