@@ -8,6 +8,17 @@
 
 With five chat servers on one core, nine of ten first joins timed out. None did where each server had taken one join and one post before. That was one run of each. So readiness comes before the code of a join has ever run. Why the next ten joins failed too, in the first run only, was not traced.
 
-**Why it is open.** No fix has been tried. A node could report itself ready only once a claim, a save and a write of its own have worked.
+A later trace of that case counted classes and CPU. A node had loaded about 11,500 classes when it was ready, and its first joins loaded 2,700 more. They took 5.6 s of CPU on each node, and the next ten 1 s. An idle cold node takes 0.14 cores besides, so five leave a third of one core. No thread waited for anything but a core. A join has 3 s for each try, and passes several cold nodes.
 
-**Test.** `OpenBugsTest#aNewClusterOnOneCoreTakesItsFirstJoins` is marked. `Talker` still hides the bug in other tests, by repeating an unconfirmed join.
+**Fix.** A new chat server makes a join of its own, under a name that no client can use (`Rehearsal`). Until that has worked, or 30 s have passed, `/ready` says no and `serve` prints no address. A node that comes back makes none, nor does one beside an absent member, so no recovery waits for it.
+
+**Test.** `RehearsalTest`, and the case `operations/cold-cluster-stalls`. `Talker` no longer repeats a join. It asks `/ready` first, as a proxy does.
+
+**Cost.** A new node is ready later by one cold join. The cluster keeps one record, one list and one empty room for each node's name.
+
+**What it does not change.** `Node.isReady` knows nothing of an application's code, which the AOT cache warms. The fault runs begin their whole load before their nodes are ready, and on three cores those are then starved.
+
+| Option | Why not |
+| --- | --- |
+| Rehearse on a private node in the same JVM | It leaves nothing in the cluster, but costs a second node's start, and warms no path between nodes |
+| Load a list of classes | The list would go stale, and lambdas are linked only where they run |

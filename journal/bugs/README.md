@@ -393,7 +393,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [W340](W340-half-a-surrogate-pair-becomes-a-question-mark.md). Half of a surrogate pair reaches clients as a question mark
 - [W350](W350-a-forwarder-of-an-early-user-hears-no-changes.md). The forwarder of a user from format 2 hears no changes
 - [S401](S401-an-unsynced-write-outlives-an-earlier-one.md). After a power cut, a seat's unsynced write can outlive an earlier one
-- [S413](S413-hints-never-end-under-load.md). Under steady load some node always has hints (*open*)
+- [S413](S413-hints-never-end-under-load.md). Under steady load some node always has hints
 - [S414](S414-lists-of-members-stay-incomplete.md). After a crash of all nodes and a lost disk, no list of members is complete until `down` (*open*)
 - [W351](W351-a-crowd-of-joins-collapses.md). A crowd of joins is slow, since each starts its user
 - [W352](W352-a-user-could-clear-notes-that-it-needs.md). A user could clear notes that it still needs
@@ -861,7 +861,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [T2605](T2605-a-hanging-export-holds-up-its-node.md). An export that hangs holds up all topics of its node
 - [D2607](D2607-a-pod-stays-pending-while-a-zone-is-down.md). A pod stays `Pending` while a zone is down
 - [L2608](L2608-runs-that-were-never-traced.md). Runs that failed and were never traced (*open*)
-- [L2609](L2609-a-new-cluster-stalls-on-few-cores.md). A new cluster on few cores makes no progress at first (*open*)
+- [L2609](L2609-a-new-cluster-stalls-on-few-cores.md). A new cluster on few cores makes no progress at first
 - [D2820](D2820-a-merge-from-a-slow-seat-never-ends.md). A merge from a very slow seat never ends
 - [L2610](L2610-much-data-makes-a-restart-slow.md). Much data makes a restart of all nodes slow (*open*)
 - [C2611](C2611-bursts-end-streams.md). Bursts that nothing paces end streams or fill the heap

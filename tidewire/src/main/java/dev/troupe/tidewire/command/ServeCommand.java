@@ -107,6 +107,9 @@ final class ServeCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "This cluster keeps posts on disk, and cannot go back. Give --keep-posts 1 or more");
     }
+    while (!server.chat().isWarm() && !status.isDone()) {
+      Thread.sleep(POLL);
+    }
     if (!status.isDone()) {
       console.result(server.gateway().uri().toString());
     }

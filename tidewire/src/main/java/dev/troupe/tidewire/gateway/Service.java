@@ -20,6 +20,6 @@ record Service(
     AtomicLong unreadOfAll,
     AtomicLong loopsLateUntil) {
   boolean takesClients() {
-    return chat.hasStarted() && chat.takesSignIns() && !roster.isFull();
+    return chat.isWarm() && chat.takesSignIns() && !roster.isFull();
   }
 }

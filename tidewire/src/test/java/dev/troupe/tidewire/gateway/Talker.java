@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.WebSocket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,16 +51,24 @@ final class Talker implements WebSocket.Listener, AutoCloseable {
   }
 
   static Talker signIn(URI uri, Tokens tokens, String user, String... rooms) {
+    if (rooms.length > 0) {
+      awaitReady(uri);
+    }
     Talker talker = connect(uri).offer(tokens.sign(user, TOKEN_LIFE));
     talker.first("signed_in");
     for (String room : rooms) {
-      String answer = type(talker.ask("join", room));
-      for (int retry = 0; retry < 3 && answer.equals("unconfirmed"); retry++) {
-        answer = type(talker.ask("join", room)); // As a client must. Cold nodes can be that slow.
-      }
-      assertThat(answer).isEqualTo("done");
+      assertThat(type(talker.ask("join", room))).isEqualTo("done");
     }
     return talker;
+  }
+
+  /** As the proxy in front of a node does, before it sends clients there. */
+  static void awaitReady(URI uri) {
+    var ready = HttpRequest.newBuilder(URI.create("http://" + uri.getAuthority() + "/ready"));
+    await()
+        .atMost(PATIENCE)
+        .pollDelay(Duration.ZERO)
+        .until(() -> HTTP.send(ready.build(), BodyHandlers.discarding()).statusCode() == 200);
   }
 
   /** Signs in as a client that has been here before. */

@@ -5,15 +5,14 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.SharedRegister;
+import dev.troupe.state.SharedSet;
 import dev.troupe.tidewire.conversion.Conversion;
 import dev.troupe.tidewire.membership.Reachability;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +29,7 @@ public final class Backfill implements Behavior<Boolean> {
   /** It holds the name of the cluster in which the first kind of pass was last done. */
   private static final String DONE_IN = "members-match-records-in";
 
-  /** It holds the disks that were missing when the last pass of the second kind began. */
+  /** It holds the disks that were missing when a finished pass of the second kind began. */
   private static final String DONE_WITHOUT = "members-match-records-without";
 
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
@@ -41,15 +40,13 @@ public final class Backfill implements Behavior<Boolean> {
 
   private static final Logger LOG = LoggerFactory.getLogger(Backfill.class);
 
-  record Disks(List<NodeId> missing) {}
-
   private final Node node;
   private final MemberLists lists;
   private final Conversion conversion;
   private final BooleanSupplier isBehind;
   private final BooleanSupplier takesClients;
   private final SharedRegister<String> doneIn;
-  private final SharedRegister<Disks> doneWithout;
+  private final SharedSet<NodeId> doneWithout;
   private ListPass pass;
   private int looks;
 
@@ -65,7 +62,7 @@ public final class Backfill implements Behavior<Boolean> {
     this.isBehind = isBehind;
     this.takesClients = takesClients;
     doneIn = node.state().register(DONE_IN, String.class);
-    doneWithout = node.state().register(DONE_WITHOUT, Disks.class);
+    doneWithout = node.state().set(DONE_WITHOUT, NodeId.class);
     pass = passWithout(Set.of());
   }
 
@@ -104,9 +101,7 @@ public final class Backfill implements Behavior<Boolean> {
     }
   }
 
-  private void rebuildUnless(Context<Boolean> self, Set<Disks> passes) {
-    Set<NodeId> done =
-        passes.stream().flatMap(it -> it.missing.stream()).collect(Collectors.toUnmodifiableSet());
+  private void rebuildUnless(Context<Boolean> self, Set<NodeId> done) {
     lists.onRebuiltWithout(done);
     if (isItsTurn()) {
       then(self, node.state().disksInTheWay(), disks -> rebuild(self, disks, done));
@@ -126,7 +121,7 @@ public final class Backfill implements Behavior<Boolean> {
       LOG.info("The lists of members are made again, since the disks of {} are missing", disks);
       pass = passWithout(disks);
     }
-    goOn(self, () -> doneWithout.set(new Disks(List.copyOf(disks))));
+    goOn(self, () -> doneWithout.addAll(disks));
   }
 
   private void goOn(Context<Boolean> self, Supplier<CompletableFuture<?>> noteItsEnd) {
