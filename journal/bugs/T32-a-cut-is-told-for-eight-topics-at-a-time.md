@@ -14,6 +14,8 @@
 **What failed on the way.** To tell the readers as soon as the owner is found to be beyond the cut changed nothing. The search for such a name does not end until the heal.
 The first fix only asked for each topic's head. Those relays retired during a slow replay, and a cut that began then was told after about 9 s.
 
-**Cost.** A reader's node is attached to each topic in line, and so is sent its messages, for as long as it waits and up to 4 s more. Healthy topics can still wait 4.5 s for their turn.
+**Cost.** A reader's node is attached to each topic in line, and so is sent its messages, for as long as it waits and up to 4 s more.
 
-**Still open.** `ReaderStoriesTest#aHealthyTopicDoesNotWaitBehindThoseBeyondACut` is marked.
+**Third fix.** Healthy topics still waited 4.5 s for a place. If a reader with topics in line gets no page at all for 400 ms, its open fetches now give up their places. So each eight topics beyond a cut cost the others 400 ms. `ReaderStoriesTest#aHealthyTopicDoesNotWaitBehindThoseBeyondACut` was marked until then.
+
+That costs a reader with a line one message to itself every 400 ms, and more open fetches while all owners are slow. To let only topics with an attached relay pass would open fewer, but a relay cannot tell of a cut that begins later.

@@ -1,7 +1,11 @@
 package dev.troupe.topics.relay;
 
+import static java.util.stream.Collectors.toSet;
+
+import dev.troupe.topics.Update;
 import dev.troupe.topics.reader.Cursor;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +17,16 @@ final class Paging {
   private static final AtomicIntegerFieldUpdater<Paging> WAITING_PAGES =
       AtomicIntegerFieldUpdater.newUpdater(Paging.class, "waitingPages");
 
+  /** The reader's note to itself that it is time for {@link #onLook}. */
+  static final Update<Object> LOOK = new Update.Delayed<>("");
+
   private int openFetches;
+
+  /** Those whose open fetch has given up its place, since it may be for a topic beyond a cut. */
+  private Set<Cursor> passed = Set.of();
+
+  private boolean awaitsLook;
+  private boolean hadPageSinceLook;
 
   /** The pages in its mailbox that hold a message. */
   private volatile int waitingPages;
@@ -35,8 +48,36 @@ final class Paging {
 
   void recount(List<Cursor> all) {
     openFetches = 0;
+    if (!passed.isEmpty()) {
+      passed = all.stream().filter(it -> it.expectsPage() && passed.contains(it)).collect(toSet());
+    }
     for (Cursor cursor : all) {
-      openFetches += cursor.expectsPage() ? 1 : 0;
+      openFetches += cursor.expectsPage() && !passed.contains(cursor) ? 1 : 0;
+    }
+  }
+
+  /** A topic waits for a place. Returns whether a {@link #LOOK} has yet to be planned. */
+  boolean onWaiting() {
+    boolean isNew = !awaitsLook;
+    hadPageSinceLook &= !isNew;
+    awaitsLook = true;
+    return isNew;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A topic may have the same id.
+  static boolean isLook(Update<Object> update) {
+    return update == LOOK;
+  }
+
+  void onAnyPage() {
+    hadPageSinceLook = true;
+  }
+
+  /** If no page has come at all, none of the open fetches is a load on this reader. */
+  void onLook(List<Cursor> all) {
+    awaitsLook = false;
+    if (!hadPageSinceLook && waitingPages == 0) {
+      passed = all.stream().filter(Cursor::expectsPage).collect(toSet());
     }
   }
 
