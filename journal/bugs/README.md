@@ -260,7 +260,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [T29](T29-a-slow-reader-is-live-without-a-post.md). A slow reader is told `Live` while it lacks a message
 - [T30](T30-a-reader-is-left-live-after-an-overtaken-page.md). A reader is left `Live` after the feed has overtaken its page
 - [T31](T31-a-complete-list-names-one-who-has-left.md). A complete list names a subscriber that has left just after its move
-- [T32](T32-a-cut-is-told-for-eight-topics-at-a-time.md). A reader hears of a cut for only eight topics at a time (*open*)
+- [T32](T32-a-cut-is-told-for-eight-topics-at-a-time.md). A reader hears of a cut for only eight topics at a time
 - [T33](T33-a-complete-list-counts-a-mover-twice.md). A complete list counts a subscriber twice that has moved between two answers
 - [T34](T34-a-message-comes-before-the-first-live.md). A reader that begins now gets messages before its first `Live`
 - [T35](T35-equal-local-names-are-counted-once.md). A complete list counts subscribers with the same local name as one
@@ -864,6 +864,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [L2609](L2609-a-new-cluster-stalls-on-few-cores.md). A new cluster on few cores makes no progress at first
 - [D2820](D2820-a-merge-from-a-slow-seat-never-ends.md). A merge from a very slow seat never ends
 - [L2610](L2610-much-data-makes-a-restart-slow.md). Much data makes a restart of all nodes slow (*open*)
+- [L3121](L3121-the-benchmark-drops-clients-of-a-starting-node.md). The benchmark drops the clients that it sends to a node which is starting
 - [C2611](C2611-bursts-end-streams.md). Bursts that nothing paces end streams or fill the heap
 - [W2612](W2612-push-misses-a-member-whose-link-broke.md). Push misses a member whose connection has just broken
 - [D2613](D2613-erased-texts-stay-on-large-disks.md). Erased texts can stay on disk for hours (*open*)

@@ -41,6 +41,14 @@ class TripsTest {
        "duration_s": 2000, "events": [{"at_s": 1000, "kind": "kill", "nodes": [%d]}]}
       """;
 
+  /** From second 20 on, node 1 is the only one to go to. */
+  private static final String WITH_A_RESTART =
+      """
+      {"seed": 1, "nodes": 3, "users_per_node": 1, "rooms_per_node": 1, "sessions_per_user": [1, 1],
+       "duration_s": 2000, "events": [{"at_s": 10, "kind": "kill", "nodes": [1], "restart_after_s": 1},
+       {"at_s": 20, "kind": "kill", "nodes": [2]}]}
+      """;
+
   private final RunClock clock = new RunClock();
   private final Node node =
       Node.builder()
@@ -142,6 +150,35 @@ class TripsTest {
     new Arrival(home, new Hosting(home.stage().world()), 0).run(new int[0], () -> false);
 
     assertThat(home.client(USER, 0)).isNotNull();
+  }
+
+  /** L3121. */
+  @Test
+  void aRestartedNodeTakesInAClientThatWasSentBeforeItWasReady() throws Exception {
+    var file = WorkloadFile.of(WITH_A_RESTART);
+    var world = new World(file.workload());
+    clock.set(Instant.now().minusSeconds(30), 0);
+    Crowd home = crowd(world, 0);
+    Crowd restarted = crowd(world, 1);
+    crowds.addAll(List.of(home, restarted));
+    ClientLog toIt = log(home, 2, 1);
+    home.travelBy(new Trips(home, new Hosting(world), _ -> toIt, 0));
+    home.admit(new int[] {USER});
+    await(() -> isLiveIn(home));
+    requireNonNull(home.client(USER, 0)).onStranded();
+    await(home::isEmpty);
+
+    var plan =
+        new NodePlan(
+            file, 1, List.of("a:1", "b:1", "c:1"), null, folder, folder, folder, true, false, null);
+    var moves = new Moves(restarted, clock.seconds(), plan);
+    moves.start();
+
+    try {
+      await(() -> isLiveIn(restarted));
+    } finally {
+      moves.background().stop();
+    }
   }
 
   /** Returns the user's first crowd once the client is live there. */
