@@ -10,6 +10,6 @@
 
 **Test.** `HostilePeerTest#theSecondVersionIsTurnedAway` and `NodeTest#soIsAFolderFromBeforeFencesKnewTheirVersion` failed without the fix.
 
-**What is left.** A model review found that folders from four commits with format 4 are read rightly. Seven commits from `33adb902` on wrote a `Lineage` that lacks a byte. Their folders are marked, and then stop the node.
+**What is left.** A model review found that folders from four commits with format 4 are read rightly. Seven commits from `33adb902` on wrote a `Lineage` that lacks a byte. Their folders stopped the node until [L2617](L2617-remainders-of-earlier-fixes.md).
 
 **Cost.** No rolling upgrade from earlier builds, and no way back on the same folders.

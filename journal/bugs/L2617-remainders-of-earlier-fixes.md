@@ -28,7 +28,9 @@
 | An empty node joins the wrong cluster ([C3](C3-a-node-of-another-cluster-makes-nodes-exit.md)) | Only one with the same name, which also trusts its certificate. It has nothing else to tell them apart by |
 | A Kotlin value of format 7 that was ported to a record ([C729](C729-a-changed-value-class-gives-a-wrong-value.md)), and a counter that had wrapped ([S61](S61-a-counter-wraps.md)) | Builds before 0.1.0 stored the same bytes as for a right value. The steps of the upgrade cover both |
 
-**Without a test.** Two are left, and neither has been run again.
+**Mended last.**
 
-- The spelling of a map's key after a cut between two versions of its type is chosen by the traces alone ([S48](S48-a-cleared-field-comes-back-in-a-cut.md)).
-- The folders of seven commits from long before 0.1.0 stop the node ([D37](D37-new-fences-kept-the-old-format-number.md)).
+- After a cut between two versions, a removed field of a map's key came back ([S48](S48-a-cleared-field-comes-back-in-a-cut.md)). A `set` chose its spelling by rows that a lagging node still showed. It now asks which of those are removed, as it does for a record's fields. `HeirsTest#aLabelOfAKeyThatARemovalHasSeenStaysAway` failed without that.
+- The folders of seven commits from long before 0.1.0 stopped the node ([D37](D37-new-fences-kept-the-old-format-number.md)), since their lineages lack a byte. One with a single flag is now read, and that flag stands for both, which can only keep more. Those commits are not in this history, so `LineageTest` makes such bytes by itself, and no real folder was tried.
+
+**Cost.** A `set` under a key that is a record now fetches the old value, and asks once more while the nodes disagree about its rows.

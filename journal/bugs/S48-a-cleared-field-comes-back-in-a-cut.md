@@ -15,7 +15,7 @@ If that row was replaced by one that the `set` does not see, the two are concurr
 
 **What failed on the way.** To inherit nothing when traces name every row left 8 of 123 keys wrong with 0.3 s between `clear` and `set`, and 33 of 74 with 6 s.
 
-**Limits.** By the code, a `set` that no home answers, or whose nodes have all missed the `clear`, still copies from what it sees. The spelling of a map's key is still chosen by the traces alone.
+**Limits.** By the code, a `set` that no home answers, or whose nodes have all missed the `clear`, still copies from what it sees. The spelling of a map's key was mended [later](L2617-remainders-of-earlier-fixes.md).
 
 **Cost.** One more round of questions for a `set` of a record while the nodes disagree about its rows: in a cut, or while another write to that register is on its way. Speed was not measured. No format has changed.
 

@@ -170,7 +170,8 @@ public record Lineage(Vocabulary known, Origin origin, boolean carries, List<Leg
     }
     ByteBuffer in = encoded.asBuffer();
     Origin origin = readOrigin(in);
-    int flags = in.get();
+    // A few builds of format 4 wrote only one of the two flags. To take it for both loses nothing.
+    int flags = isVocabulary(in.slice()) ? (origin.isShared ? CARRIES : 0) : in.get();
     var legacies = new ArrayList<Legacy>(0);
     for (int left = flags >> 1; left > 0; left--) {
       legacies.add(new Legacy(in.getLong(), in.getLong(), readOrigin(in), in.get() != 0));
@@ -179,6 +180,15 @@ public record Lineage(Vocabulary known, Origin origin, boolean carries, List<Leg
     in.get(known);
     return new Lineage(
         Vocabulary.decode(Bytes.copyOf(known)), origin, (flags & CARRIES) != 0, legacies);
+  }
+
+  /** Whether the rest is just types, each with the number of its names and those. */
+  private static boolean isVocabulary(ByteBuffer rest) {
+    long at = 0;
+    while (at + 2 * Integer.BYTES <= rest.limit()) {
+      at += Integer.BYTES * (2 + Integer.toUnsignedLong(rest.getInt((int) at + Integer.BYTES)));
+    }
+    return at == rest.limit();
   }
 
   private static Origin readOrigin(ByteBuffer in) {

@@ -31,7 +31,7 @@ public record Query(
     REMOVE,
     /** One that may do without a slow node: a {@code set}, or a removal of Troupe's own. */
     OVERWRITE,
-    /** One that keeps parts of the old values, and so needs those. */
+    /** One that keeps parts of the old values or keys, and so needs those. */
     REPLACE,
     /** A reader that looks for rows which it has not seen before; see {@link Coverage}. */
     SEARCH,

@@ -85,7 +85,7 @@ record OtherSpellings(
     if (replace.others() == null) {
       return replace.place();
     }
-    var removed = new Dots();
+    Dots removed = Dots.decode(seen.removed()); // A replica that lags may still show those.
     seen.intents().forEach(intent -> removed.addAll(RemovalIntent.dots(intent)));
     return Stream.concat(seen.slice().rows().stream(), noted.stream())
         .filter(row -> !removed.contains(row.writer(), row.counter()))
