@@ -9,3 +9,5 @@
 **Fix.** The flag is stored with the gap. [D2662](D2662-a-post-without-a-sound-copy-is-lost-silently.md) has the details. A row of it can linger on a spare, and holds only a name and an offset.
 
 **Test.** `ChangedBitsStoriesTest`. The case `disks/silent-loss-after-a-restore` then warned in 18 of 18 starts.
+
+**Cost.** A row for each log with a damaged run, until it is whole again.

@@ -8,4 +8,6 @@
 
 **Fix.** Once the wait has seen the writes settled, the last answer is not judged again.
 
-**Test.** `BeforeBackupTest`, which shows it only by chance.
+**Test.** `SettledStatusTest` gives the command those two answers, and fails without the fix.
+
+**Cost.** None.
