@@ -871,7 +871,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2614](D2614-a-backup-has-no-manifest.md). A restore from the wrong or uneven copies is called sound
 - [D2615](D2615-keys-cannot-be-revoked.md). A leaked key cannot be revoked, and two ports have no TLS
 - [L2616](L2616-costs-that-outgrow-their-job.md). Some requests cost far more than their answers (*open*)
-- [L2617](L2617-remainders-of-earlier-fixes.md). Small remainders of earlier fixes (*open*)
+- [L2617](L2617-remainders-of-earlier-fixes.md). Small remainders of earlier fixes
 - [D2618](D2618-an-edit-shows-expired-posts-again.md). An edit shows posts again that were beyond their room's size
 - [D2619](D2619-a-loss-after-a-restore-goes-unrecorded.md). In a cluster that was once restored, lost posts can go unrecorded
 - [T2620](T2620-history-calls-lost-posts-expired.md). History calls lost posts expired
@@ -897,3 +897,4 @@ Those marked *open* are not, or not wholly, fixed.
 - [D3002](D3002-an-old-loss-never-expires.md). A loss stays in history when it is older than the topic's age
 - [D3003](D3003-one-slow-clock-dates-all-posts.md). One slow clock dates all posts while another node is away
 - [D3004](D3004-a-full-disk-sets-sound-logs-aside.md). A start on a full disk has the next one set sound logs aside
+- [D3005](D3005-a-spare-shows-an-expired-post.md). A spare shows an expired post, and history calls the rest lost

@@ -10,7 +10,7 @@
 
 **Cost.** A page with the edit of a post below it takes a second, small read.
 
-**Second fix.** The disks still kept the text until the notice expired. Now a seat notes in a row which post each edit carries. Once its floor or a cut has passed that post, it gives the notice its empty form and wipes the old one, though only after an exporter has had it. A seat that has missed the edit can no longer apply such a notice, so a home that lacks amendments takes over the floor of the seat that it fetches from.
+**Second fix.** The disks still kept the text until the notice expired. Now a seat notes in a row which post each edit carries. Once its floor or a cut has passed that post, it gives the notice its empty form and wipes the old one, though only after an exporter has had it. A seat that has missed the edit can no longer apply such a notice, so a home that gets one takes over the floor of the seat that it fetches from.
 
 **Its tests.** `RevisionsTest#andItsTextLeavesTheDisksWithThatOfItsMessage` and `aSeatThatHasMissedSuchAnEditNeverShowsTheEarlierText`.
 

@@ -5,6 +5,7 @@ import dev.troupe.log.store.Blocks;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.time.Transfers;
 import dev.troupe.log.time.Waits;
+import dev.troupe.log.wire.Amendment;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.LogQuestion;
 import dev.troupe.log.wire.LogQuestion.Fetch;
@@ -30,9 +31,9 @@ import java.util.function.Function;
  * The last block before that hole is then a stray, which nothing can vouch for any more. So after a
  * restore or a loss, a home files the strays of a gap before it gives up the rest.
  *
- * <p><b>Invariant:</b> a home that gives a gap up, or lacks amendments, takes over the highest
- * floor that it was told, and deletes all below it. So it never keeps a text whose amendment has
- * expired, or has lost the new text together with that record.
+ * <p><b>Invariant:</b> a home that gives a gap up, or gets an amendment without its copy, takes
+ * over the highest floor that it was told, and deletes all below it. So it never keeps a text whose
+ * amendment has expired, or has lost the new text together with that record.
  */
 final class Repair {
   /** So many gaps it fills before other names have their turn. */
@@ -126,7 +127,8 @@ final class Repair {
 
   private void onFetched(Fetch gap, Map<NodeId, Fetched> replies) {
     List<Block> found = blocksIn(replies);
-    if ((found.isEmpty() || isAmended) && Math.min(floorOf(replies), gap.through()) > ownFloor) {
+    if ((found.isEmpty() || hasLostCopies(found))
+        && Math.min(floorOf(replies), gap.through()) > ownFloor) {
       raiseFloor(gap, floorOf(replies));
       return;
     }
@@ -148,6 +150,13 @@ final class Repair {
     } else {
       file(gap, found, gone, goneThrough(replies) <= gap.after(), lostThrough(replies));
     }
+  }
+
+  private boolean hasLostCopies(List<Block> found) {
+    return isAmended
+        && found.stream()
+            .flatMap(block -> Amendment.allIn(block).values().stream())
+            .anyMatch(Amendment::hasLostItsCopy);
   }
 
   private void raiseFloor(Fetch gap, long floor) {

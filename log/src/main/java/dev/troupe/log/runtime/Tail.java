@@ -157,6 +157,9 @@ final class Tail {
     }
     long dated = takes ? releasedMillis : acknowledged.datedMillis();
     Chain next = acknowledged.with(bookmark, newest.next(author, count, stamp, taken), dated);
-    return amending == null ? next : next.with(amending.upkeepOf(next));
+    next = amending == null ? next : next.with(amending.upkeepOf(next));
+    assert Math.max(next.upkeep().amended(), next.upkeep().cut()) <= newest.last()
+        : "seats would act on records that are not acknowledged";
+    return next;
   }
 }

@@ -185,6 +185,7 @@ public final class Blocks {
     if (endsRun) {
       slot.writeRun(runs);
     }
+    assert block.count() > 0 : "it files a block without offsets";
     slot.top = Math.max(slot.top, block.last());
     if (block.hasRecords()) {
       slot.addToRun(block);
@@ -391,8 +392,7 @@ public final class Blocks {
     long through = Math.min(fetch.through(), shared);
     int enoughBytes = Math.min(fetch.enoughBytes(), EFFORT_BYTES);
     List<Block> found = consecutive(slot, after, through, enoughBytes, fetch.detail());
-    Hiding hiding =
-        Hiding.of(fetch.hiding()) instanceof Hiding it ? it.below(chain.newest()) : null;
+    Hiding hiding = Hiding.of(fetch.hiding());
     long hidden = 0;
     if (hiding != null && !found.isEmpty() && hiding.hides(found.getFirst())) {
       hidden = new HiddenBlocks(this, slot, hiding).end(through);

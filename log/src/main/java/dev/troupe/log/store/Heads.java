@@ -182,9 +182,17 @@ public final class Heads {
   private boolean add(
       int shard, Bytes name, Bytes entry, EntryOutline outline, boolean isOfHolder) {
     ShardHeads heads = memory.of(shard);
+    assert takesNothingBack(heads.digestOf(name), outline) : name + " goes back to " + outline;
     boolean mayLack = heads.add(journal.add(shard, name, entry), name, entry, outline, isOfHolder);
     memory.onAdded(heads);
     return mayLack;
+  }
+
+  /** A promise and a version only rise, until their entry is deleted. */
+  private static boolean takesNothingBack(@Nullable EntryDigest before, EntryOutline next) {
+    return before == null
+        || next.promise().equals(Ballot.NONE)
+        || !(before.promise().isAbove(next.promise()) || before.version().isAbove(next.version()));
   }
 
   /**

@@ -8,14 +8,18 @@ import java.util.List;
 /**
  * Finds where a reader's {@link Hiding} ends among one log's filed blocks. It reads no payload.
  *
- * <p><b>Invariant:</b> what is hidden is a beginning of the log, wherever a read begins.
+ * <p><b>Invariant:</b> what is hidden is a beginning of the log, wherever a read begins. A seat
+ * takes the blocks that it lacks for hidden, since a reader believes any seat that shows one.
  */
 record HiddenBlocks(Blocks blocks, LogSlot slot, Hiding hiding) {
   /** For a block that is not filed yet. */
   boolean includes(Block block) {
-    return hiding.hidesAllThrough(block)
-        || (hiding.hides(block)
-            && (block.previous() == Block.NOBODY || end(block.after()) >= block.after()));
+    if (hiding.hidesAllThrough(block)) {
+      return true;
+    }
+    long below = block.after();
+    return hiding.hides(block)
+        && blocks.consecutive(slot, end(below), below, 1, Detail.OUTLINES).isEmpty();
   }
 
   /** The end of the hidden blocks that begin below an offset. */
@@ -31,14 +35,22 @@ record HiddenBlocks(Blocks blocks, LogSlot slot, Hiding hiding) {
       }
       tried = low + (high - low) / 2;
     }
-    for (Block young :
-        blocks.consecutive(slot, low, through, Blocks.EFFORT_BYTES, Detail.OUTLINES)) {
-      boolean followsAGap = young.after() > low && young.previous() != Block.NOBODY;
-      if (followsAGap || !hiding.hides(young)) {
-        break;
+    return endOfYoung(low, through);
+  }
+
+  private long endOfYoung(long after, long through) {
+    long end = after;
+    for (int room = Blocks.EFFORT_BYTES; room > 0; ) {
+      List<Block> next = blocks.consecutive(slot, end, through, room, Detail.OUTLINES);
+      for (Block young : next) {
+        if (!hiding.hides(young)) {
+          return end;
+        }
+        end = young.last();
+        room -= young.weight();
       }
-      low = young.last();
+      room = next.isEmpty() ? 0 : room;
     }
-    return low;
+    return end;
   }
 }

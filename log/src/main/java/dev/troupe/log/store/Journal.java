@@ -303,6 +303,7 @@ final class Journal {
    * needless. That is synced before any of them is written over. Thread-safe.
    */
   void dropBelow(long number) {
+    assert number <= next : "it drops changes that it never had";
     droppedBelow = number;
     pool.dropBelow(number);
   }

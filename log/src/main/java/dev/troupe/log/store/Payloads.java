@@ -144,6 +144,7 @@ final class Payloads {
   void release(byte[] key, Extent extent, long byMillis) {
     Volume volume = requireNonNull(volumes.get(extent.volume()));
     volume.liveBytes -= LABEL_BYTES + key.length + extent.length();
+    assert volume.liveBytes >= 0 : "an extent was released twice";
     volume.dueMillis = Math.min(volume.dueMillis, byMillis);
     changed.add(volume);
   }

@@ -66,6 +66,11 @@ public record Amendment(
     return carried != 0 && replacements.containsKey(ITSELF);
   }
 
+  /** Whether it has carried one, and has been replaced or has outlived that record. */
+  public boolean hasLostItsCopy() {
+    return carried == 0 && replacements.containsKey(ITSELF);
+  }
+
   /** A block whose amendments carry that record no more. */
   public static Block withoutCopyOf(long record, Block block) {
     NavigableMap<Long, Amendment> all = allIn(block);

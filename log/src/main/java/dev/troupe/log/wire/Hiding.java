@@ -25,12 +25,6 @@ public record Hiding(long millis, long bytesBefore, long keptBytes, long keysMil
         : new Hiding(packed.get(0), packed.get(1), packed.get(2), packed.get(3), packed.get(4));
   }
 
-  /** For a seat whose head has that block, which counts no more than it does for a deletion. */
-  public Hiding below(Block newest) {
-    long least = Math.min(bytesBefore, newest.bytesBefore());
-    return new Hiding(millis, least, keptBytes, keysMillis, through);
-  }
-
   /** Only if it also hides all earlier blocks, or a reader would find a hole. */
   public boolean hides(Block block) {
     return isBeyondTheLimits(block) && (block.timeMillis() <= keysMillis || !block.hasKeys());

@@ -238,6 +238,15 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
     return copy;
   }
 
+  /** Gives what puts back all that is synced by now. Its machine must be stopped then. */
+  public Runnable backUp() {
+    var backup = (LogDisk) copy();
+    return () -> {
+      setAside();
+      copyFrom(backup);
+    };
+  }
+
   /** For the stores that are opened from now on. */
   void setMemoryBytes(long bytes) {
     memoryBytes = bytes;

@@ -101,6 +101,22 @@ final class ExpiringTopic {
     ages.headMap(number, false).clear();
   }
 
+  /** Gives what takes it back to now: later posts, edits, erasures and limits count no more. */
+  Runnable backUp() {
+    List<Post> kept = List.copyOf(posts);
+    List<Long> forms = kept.stream().map(it -> it.leastForm).toList();
+    var limits = new TreeMap<>(ages);
+    return () -> {
+      noteExpiry();
+      posts.retainAll(kept);
+      for (int i = 0; i < kept.size(); i++) {
+        kept.get(i).leastForm = forms.get(i);
+      }
+      ages.clear();
+      ages.putAll(limits);
+    };
+  }
+
   /** Before any age rises. */
   void noteExpiry() {
     for (Supplier<Duration> age : ages.values()) {

@@ -15,6 +15,7 @@ import dev.troupe.cluster.view.View;
 import dev.troupe.log.Saved;
 import dev.troupe.log.protocol.HolderProtocol;
 import dev.troupe.log.simulation.DiskFaults;
+import dev.troupe.log.simulation.LogDisk;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -79,6 +80,7 @@ public final class ExpiryScenario implements Scenario {
   private final TopicCluster cluster;
   private final DiskFaults disks;
   private final boolean hasAllFaults;
+  private final boolean hasRestores;
   private final List<ExpiringTopic> topics = new ArrayList<>();
 
   /** By the ids of their orders. */
@@ -100,10 +102,20 @@ public final class ExpiryScenario implements Scenario {
 
   /** For one simulation. In two of three, only its own faults keep nodes away. */
   public ExpiryScenario(Simulation simulation) {
+    this(simulation, false);
+  }
+
+  /** The same, and now and then all logs go back to a backup, under a new name of the cluster. */
+  public static ExpiryScenario withRestores(Simulation simulation) {
+    return new ExpiryScenario(simulation, true);
+  }
+
+  private ExpiryScenario(Simulation simulation, boolean hasRestores) {
     this.simulation = simulation;
-    hasAllFaults = simulation.random().nextInt(3) == 0;
+    this.hasRestores = hasRestores;
+    hasAllFaults = !hasRestores && simulation.random().nextInt(3) == 0;
     disks = new DiskFaults(simulation).losingOneAtATime();
-    Duration repairAfter = ofSeconds(simulation.pick(List.of(20, 600, 600)));
+    Duration repairAfter = ofSeconds(hasRestores ? 600 : simulation.pick(List.of(20, 600, 600)));
     cluster = new TopicCluster(simulation, repairAfter, TopicCluster.AMPLE, true);
     cluster.nodes.losesDisksOnlyIf(disks::mayLose);
     for (int id = 0; id < TOPICS; id++) {
@@ -140,6 +152,9 @@ public final class ExpiryScenario implements Scenario {
     simulation.after(ofSeconds(simulation.random().nextInt(5, 20)), this::sendAway);
     simulation.after(ofSeconds(simulation.random().nextInt(30, 150)), this::deploy);
     simulation.every(ofMillis(100), this::noteRaise);
+    if (hasRestores) {
+      simulation.after(ofSeconds(simulation.random().nextInt(15, 50)), this::backUp);
+    }
   }
 
   private void act() {
@@ -252,7 +267,7 @@ public final class ExpiryScenario implements Scenario {
             });
   }
 
-  private static CompletableFuture<List<Event.Published<String>>> historyBefore(
+  private CompletableFuture<List<Event.Published<String>>> historyBefore(
       EntityTopic<Order, String> topic,
       @Nullable Position before,
       List<Event.Published<String>> found) {
@@ -261,6 +276,7 @@ public final class ExpiryScenario implements Scenario {
         .thenCompose(
             page -> {
               found.addAll(0, page.messages());
+              simulation.guard(() -> check(!page.lost(), "a page below %s says lost", before));
               return page.more()
                   ? historyBefore(topic, found.getFirst().position(), found)
                   : CompletableFuture.completedFuture(found);
@@ -319,6 +335,26 @@ public final class ExpiryScenario implements Scenario {
     if (!machine.isRunning() && !machine.isRetired()) {
       machine.start();
     }
+  }
+
+  /** Snapshots of one moment, whoever is away then. */
+  private void backUp() {
+    List<Runnable> back = new ArrayList<>();
+    topics.forEach(topic -> back.add(topic.backUp()));
+    simulation.machines().forEach(machine -> back.add(LogDisk.of(machine).backUp()));
+    simulation.after(ofSeconds(simulation.random().nextInt(0, 25)), () -> restore(back));
+  }
+
+  private void restore(List<Runnable> back) {
+    if (healed) {
+      return;
+    }
+    simulation.count("restores");
+    simulation.machines().stream().filter(Machine::isRunning).forEach(Machine::crash);
+    back.forEach(Runnable::run);
+    cluster.name += " again";
+    simulation.machines().forEach(ExpiryScenario::startIfStopped);
+    simulation.after(ofSeconds(simulation.random().nextInt(20, 60)), this::backUp);
   }
 
   private void deploy() {

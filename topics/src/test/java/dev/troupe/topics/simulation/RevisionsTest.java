@@ -34,6 +34,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Messages that are replaced, withdrawn or cleared, and a topic's own limits. */
 class RevisionsTest {
@@ -342,7 +344,7 @@ class RevisionsTest {
   /** D3001. A retry key keeps the first for minutes, and all behind it with it. */
   @Test
   void historyHasNoHoleBehindAMessageThatItsKeyKeeps() {
-    keep(new TopicLimits(null, 20_000L));
+    keep(new TopicLimits(ofMinutes(60), 20_000L));
     nodes.ask(new Key("ada", "1"), ticket -> new Say("first", ticket));
     IntStream.range(0, 40).forEach(_ -> nodes.ask(null, it -> new Say("x".repeat(2_000), it)));
 
@@ -358,6 +360,29 @@ class RevisionsTest {
       before = page.messages().getFirst().position();
     }
     assertThat(count).isEqualTo(41);
+  }
+
+  /** D3005. The spare that has stood in keeps that message in its head. */
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 150", "true, 150"})
+  void aSpareShowsNoMessageThatIsBeyondTheSize(boolean isRaisedThen, int laterSeconds) {
+    keep(new TopicLimits(ofMinutes(60), 20_000L));
+    nodes.ask(null, it -> new Say("first", it));
+    Machine home = nodes.seats().getFirst();
+    home.crash();
+    nodes.ask(null, it -> new Say("meanwhile", it));
+    nodes.start(home);
+    nodes.simulation.runFor(ofSeconds(10));
+    IntStream.range(0, 40).forEach(_ -> nodes.ask(null, it -> new Say("x".repeat(2_000), it)));
+    nodes.simulation.runFor(ofSeconds(laterSeconds));
+    if (isRaisedThen) {
+      keep(new TopicLimits(ofMinutes(60), 1L << 20));
+    }
+
+    History<String> page = nodes.retried(it -> nodes.topic(it).history(null, 200, null));
+
+    assertThat(page.messages()).hasSizeBetween(9, 14);
+    assertThat(page).matches(it -> it.expired() && !it.lost() && !it.more());
   }
 
   /** T2437. */

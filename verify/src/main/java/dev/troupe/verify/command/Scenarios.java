@@ -78,6 +78,7 @@ final class Scenarios {
     all.put("topics", TopicsScenario::new);
     all.put("durable-topics", TopicsScenario::durable);
     all.put("expiry", ExpiryScenario::new);
+    all.put("restored-expiry", ExpiryScenario::withRestores);
     return all;
   }
 }
