@@ -688,6 +688,8 @@ Those marked *open* are not, or not wholly, fixed.
 - [W3063](W3063-with-push-a-late-client-cannot-leave.md). With push on, a client that is far behind cannot leave
 - [W3064](W3064-a-refused-push-stops-other-rooms.md). One refused push stops the push and the export of other rooms
 - [T3065](T3065-a-relay-replays-what-has-expired.md). A relay replays messages that have long expired
+- [W3066](W3066-a-membership-and-marks-outlast-an-erasure.md). A membership and the notices of marks appear after an erasure (*open*)
+- [W3067](W3067-a-late-archive-loses-kept-posts.md). An archive that is added after push loses posts if its backend fails at first
 - [W1221](W1221-an-upgrade-hides-a-removed-stay.md). After an upgrade, a stay that ended by a removal is skipped in silence (*open*)
 - [W1222](W1222-a-gap-at-a-position-of-no-epoch.md). A gap at a position of no epoch makes a durable room seem to change its epoch
 - [W1223](W1223-the-last-posts-of-a-stay-never-come.md). The last posts of a stay never come while agreed reads are stuck

@@ -74,4 +74,14 @@ public interface TopicKind<E> {
   default void exportAgain(List<String> ids) {
     throw new UnsupportedOperationException(getClass() + " does not implement exportAgain");
   }
+
+  /**
+   * While any node {@code holds}, the disks keep this kind's expired messages for {@link
+   * #exportAgain}, and {@code bin/troupe status} names the topics for which that fails.
+   *
+   * @throws IllegalStateException if the kind has no exporter on this node
+   */
+  default void holdForExport(boolean holds) {
+    throw new UnsupportedOperationException(getClass() + " does not implement holdForExport");
+  }
 }

@@ -9,6 +9,7 @@ package dev.troupe.log.wire;
  * @param inheritsMillis whether nobody has stated the age, so that a longer one from before holds
  * @param inheritsBytes the same for the size
  * @param keepsUnmarked whether a block above its log's {@link Chain#bookmark} stays in any case
+ * @param keepsMarked whether the others stay on the disks too, though no ordinary reader gets them
  */
 public record KeptLimits(
     long millis,
@@ -16,7 +17,8 @@ public record KeptLimits(
     long keyMillis,
     boolean inheritsMillis,
     boolean inheritsBytes,
-    boolean keepsUnmarked) {
+    boolean keepsUnmarked,
+    boolean keepsMarked) {
   /** More than that is for ever, and sums of it do not overflow. */
   public static final long UNLIMITED = 1L << 56;
 
@@ -28,6 +30,17 @@ public record KeptLimits(
     this(millis, bytes, 0, false, false, false);
   }
 
+  /** For logs whose reader needs nothing again. */
+  public KeptLimits(
+      long millis,
+      long bytes,
+      long keyMillis,
+      boolean inheritsMillis,
+      boolean inheritsBytes,
+      boolean keepsUnmarked) {
+    this(millis, bytes, keyMillis, inheritsMillis, inheritsBytes, keepsUnmarked, false);
+  }
+
   /** At least what either keeps. */
   public KeptLimits max(KeptLimits other) {
     return new KeptLimits(
@@ -36,7 +49,8 @@ public record KeptLimits(
         Math.max(keyMillis, other.keyMillis),
         inheritsMillis || other.inheritsMillis,
         inheritsBytes || other.inheritsBytes,
-        keepsUnmarked || other.keepsUnmarked);
+        keepsUnmarked || other.keepsUnmarked,
+        keepsMarked || other.keepsMarked);
   }
 
   /** With those limits from before that it inherits, if they are larger. */
@@ -46,11 +60,17 @@ public record KeptLimits(
   }
 
   public KeptLimits keepingUnmarked() {
-    return new KeptLimits(millis, bytes, keyMillis, inheritsMillis, inheritsBytes, true);
+    return new KeptLimits(
+        millis, bytes, keyMillis, inheritsMillis, inheritsBytes, true, keepsMarked);
+  }
+
+  public KeptLimits keepingMarked(boolean keeps) {
+    return new KeptLimits(
+        millis, bytes, keyMillis, inheritsMillis, inheritsBytes, keepsUnmarked, keeps);
   }
 
   /** Whether it keeps a log's records through this offset, because a reader has yet to get them. */
   public boolean keepsUnmarked(Chain chain, long through) {
-    return keepsUnmarked && through > chain.bookmark();
+    return keepsMarked || (keepsUnmarked && through > chain.bookmark());
   }
 }

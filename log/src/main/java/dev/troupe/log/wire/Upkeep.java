@@ -84,7 +84,8 @@ public record Upkeep(
             ofKind.keyMillis(),
             ofKind.inheritsMillis(),
             ofKind.inheritsBytes(),
-            ofKind.keepsUnmarked());
+            ofKind.keepsUnmarked(),
+            ofKind.keepsMarked());
   }
 
   /** What holds once the head's block is acknowledged. */

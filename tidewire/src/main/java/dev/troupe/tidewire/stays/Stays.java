@@ -43,6 +43,9 @@ public record Stays(
   /** So many marks of each kind are kept. */
   public static final int MAX_MARKS = 1000;
 
+  /** No room has this name. A removal from it touches every room that has no mark of its own. */
+  public static final String ANY_ROOM = "";
+
   /** That of a user who has never joined or left anything. */
   public static final Stays NONE = new Stays(0, 0, Map.of(), List.of(), 0, List.of(), List.of(), 0);
 

@@ -78,6 +78,29 @@ class LostNoticeOfAMarkTest {
     }
   }
 
+  /** W3066. Its node need not have heard of an erasure, which ends all stays too. */
+  @Test
+  void norForARoomThatTheUserIsNoLongerIn() {
+    var fails = new AtomicBoolean(true);
+    Class<?>[] messages = Chat.MESSAGES.toArray(Class<?>[]::new);
+    try (Node node = Node.builder().unsafeSingleCopy().messages(messages).start()) {
+      Detour.Change read =
+          real ->
+              fails.get() ? failedFuture(new StateUnavailableException("No home")) : real.call();
+      var chat = new Chat(readingPresenceBy(read, node.awaitReady(PATIENCE)), RestartLimit.DEFAULT);
+      Person laptop = watching(chat);
+      Position first = postBy(laptop);
+      Position second = postBy(laptop);
+      chat.parts().receipts().onMarked("ada", Map.of("attic", first, "hall", first), null);
+
+      fails.set(false);
+
+      assertThat(laptop.next(Notice.Read.class).room()).isEqualTo("hall");
+      chat.parts().receipts().onMarked("ada", Map.of("hall", second), null);
+      assertThat(laptop.next(Notice.Read.class).room()).isEqualTo("hall");
+    }
+  }
+
   @Test
   void theMarksOfANodeThatEndsBeforeItHasToldThemAreReadAgain() {
     nodes.init(folder, 4).startAll(it -> it.messages(Chat.MESSAGES.toArray(Class<?>[]::new)));

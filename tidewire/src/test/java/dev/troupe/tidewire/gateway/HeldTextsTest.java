@@ -5,6 +5,7 @@ import static dev.troupe.tidewire.gateway.Talker.type;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Request;
@@ -113,6 +114,31 @@ class HeldTextsTest {
       assertThat(brief.call("POST", posts, post).text("repeat")).isEqualTo("true");
       assertThat(brief.callIf("\"7\"", "POST", posts, post).status()).isEqualTo(400);
     }
+  }
+
+  /** W3066. */
+  @Test
+  void aFirstAdditionOfAUserWhoWasErasedNeedsATag() {
+    String member = "/v1/rooms/lobby/members/gone";
+    api.erase("/v1/users/gone");
+
+    Response held = api.call("PUT", member);
+
+    assertThat(held.status()).isEqualTo(428);
+    assertThat(api.callIf(held.tag(), "PUT", member).status()).isEqualTo(204);
+    assertThat(type(servers.signIn(1, "gone").ask("join", "attic"))).isEqualTo("done");
+  }
+
+  /** The post is one that its sender gave up before the erasure. */
+  @Test
+  @KnownBug("W3066")
+  void norDoesANewPostThatAProxyHasHeldOutlastAnErasure() {
+    String held = "{'author':'ada','text':'secret'}";
+    api.erase("/v1/rooms/closed");
+
+    api.call("POST", "/v1/rooms/closed/posts", held);
+
+    assertThat(textsOf("closed")).isEmpty();
   }
 
   private static long numberOfAPost(String room) {

@@ -64,6 +64,11 @@ record PlainTopics<E>(
   }
 
   @Override
+  public void holdForExport(boolean holds) {
+    topics.holdForExport(holds);
+  }
+
+  @Override
   public CompletableFuture<Map<String, Long>> latestTimes(Collection<String> ids) {
     return topics.latestTimes(ids);
   }

@@ -49,6 +49,7 @@ public final class Reexport {
       Summaries disks,
       Function<String, CompletableFuture<Position>> heads,
       BiFunction<List<Event<Object>>, Originals<Object>, CompletableFuture<Boolean>> exporter,
+      ExportHold hold,
       TaskEngine engine) {
     /** It has nothing for a topic that has no log. */
     CompletableFuture<Map<String, Tip>> tipsOf(Collection<String> ids) {
@@ -129,6 +130,10 @@ public final class Reexport {
     return new Outcome(messages, failed, null, 0);
   }
 
+  ExportHold hold() {
+    return source.hold();
+  }
+
   /**
    * See {@link dev.troupe.topics.TopicKind#exportAgain}. Call it once, in place of {@link #run}.
    */
@@ -139,8 +144,10 @@ public final class Reexport {
         var _ = run(ids.subList(from, Math.min(ids.size(), from + TOPICS_AT_ONCE)), 0, NO_END);
       } catch (CompletionException outage) {
         failure = String.valueOf(outage.getCause());
+        failed.putIfAbsent(ids.get(from), failure);
       }
     }
+    source.hold().onTried(ids, failed);
     if (failure != null || !failed.isEmpty()) {
       throw new TopicUnavailableException(
           "Not all was exported again: " + (failure != null ? failure : failed));

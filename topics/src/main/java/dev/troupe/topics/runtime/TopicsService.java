@@ -66,6 +66,7 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One node's topics. Thread-safe. */
@@ -385,8 +386,9 @@ public final class TopicsService implements PubSub, AutoCloseable {
 
   /** This node's topics whose export does not get on, the longest stuck first. */
   public List<StuckExport> stuckExports() {
-    return kinds.values().stream()
-        .flatMap(kind -> kind.owned().stuckExports().stream())
+    return Stream.concat(
+            kinds.values().stream().flatMap(kind -> kind.owned().stuckExports().stream()),
+            exported.values().stream().flatMap(it -> it.hold().stuck().stream()))
         .sorted(
             Comparator.comparing(StuckExport::since).reversed().thenComparing(StuckExport::topic))
         .toList();
@@ -427,6 +429,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
             new Summaries(stored, type, parts),
             id -> local.relays().head(id).thenApply(HeadRequest.Reply::head),
             owned::exportAgain,
+            new ExportHold(owned.kind(), stored, parts.engine()::nanoTime),
             parts.engine()));
     if (!isExporting.getAndSet(true)) {
       repeat(BETWEEN_REPORTS, () -> exportWatchers.forEach(it -> it.accept(stuckExports())));

@@ -5,11 +5,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.troupe.tidewire.chat.ChatTiming;
 import dev.troupe.tidewire.chat.Erasure;
 import dev.troupe.tidewire.chat.Post;
+import dev.troupe.tidewire.chat.member.ChangeQueue;
 import dev.troupe.tidewire.chat.member.Enrolment;
 import dev.troupe.tidewire.chat.member.MemberLists;
 import dev.troupe.tidewire.chat.room.Room;
 import dev.troupe.tidewire.chat.room.Turn;
 import dev.troupe.tidewire.chat.session.ChatParts;
+import dev.troupe.tidewire.stays.Effect;
+import dev.troupe.tidewire.stays.Intent;
+import dev.troupe.tidewire.stays.Stays;
+import dev.troupe.tidewire.stays.Verdict;
+import dev.troupe.tidewire.stays.Version;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Reviser;
@@ -103,6 +109,7 @@ public final class ErasureSteps {
 
   private void eraseUser(Mandate mandate, String user) throws Exception {
     close(mandate, user);
+    destroy(mandate, () -> completedFuture(user), this::voidFirstAdditions);
     Set<String> rooms = new HashSet<>(removeFromAll(mandate, user));
     close(mandate, user); // A session may have posted between its room's closing and its own.
     Thread.sleep(ChatTiming.TO_DRAIN);
@@ -110,6 +117,19 @@ public final class ErasureSteps {
     destroy(mandate, () -> chat.readMarks().prepareToForget(user), Supplier::get);
     forEach(rooms, room -> deleteAll(mandate, room, user)); // Most of them, and soon.
     forEach(joinNextSearch(user).get(), room -> deleteAll(mandate, room, user));
+  }
+
+  /** One that a proxy holds has no tag, and needs one from now on. */
+  private CompletableFuture<?> voidFirstAdditions(String user) {
+    var touch = new Intent(new Effect.Out(Stays.ANY_ROOM, null, true), Version.NONE, false);
+    return chat.memberships()
+        .change(user, touch, ChangeQueue.ANSWER_WITHIN)
+        .thenCompose(
+            it ->
+                it instanceof Verdict.Done
+                    ? completedFuture(it)
+                    : CompletableFuture.failedFuture(
+                        new TimeoutException("The clerk has answered " + it)));
   }
 
   private void close(Mandate mandate, String user) throws Exception {

@@ -27,12 +27,13 @@ import org.slf4j.LoggerFactory;
  * pushed counts as exported. Each node with an export runs this.
  *
  * <p><b>Invariant:</b> a start that only pushes keeps itself on record. That record is emptied only
- * once all its starts have left, and every room has been exported again since.
+ * once all its starts have left, and every room has been exported again since. Meanwhile no post
+ * leaves the disks for its age, nor before a node with an archive has read the record.
  */
 public final class LateArchive implements Behavior<Boolean> {
   private static final Logger LOG = LoggerFactory.getLogger(LateArchive.class);
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(5);
-  private static final Duration LONGEST_PAUSE = Duration.ofMinutes(10);
+  private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
 
   private final Node node;
   private final TopicKind<?> rooms;
@@ -52,6 +53,9 @@ public final class LateArchive implements Behavior<Boolean> {
     this.rooms = rooms;
     this.hasArchive = hasArchive;
     pushedAlone = node.state().set("pushed-without-an-archive", NodeId.class);
+    if (hasArchive) {
+      rooms.holdForExport(true);
+    }
   }
 
   @Override
@@ -66,11 +70,9 @@ public final class LateArchive implements Behavior<Boolean> {
       return;
     }
     CompletableFuture<?> step =
-        !hasArchive
-            ? pushedAlone.read().thenCompose(this::stayOnRecord)
-            : Reachability.isFirst(node)
-                ? pushedAlone.read().thenComposeAsync(this::fill, Thread::startVirtualThread)
-                : completedFuture(true);
+        hasArchive
+            ? pushedAlone.read().thenComposeAsync(this::fill, Thread::startVirtualThread)
+            : pushedAlone.read().thenCompose(this::stayOnRecord);
     self.onComplete(step.handle((_, _) -> true), next -> self.sendAfter(pause, next));
   }
 
@@ -84,7 +86,9 @@ public final class LateArchive implements Behavior<Boolean> {
   /** It blocks. A shard that fails is tried again at the next look, and holds up no other. */
   private CompletableFuture<Void> fill(Set<NodeId> starts) {
     int shards = rooms.shards();
-    if (starts.isEmpty() || shards == 0 || !gone(starts).equals(starts)) {
+    boolean isDue = !starts.isEmpty() && gone(starts).equals(starts);
+    rooms.holdForExport(isDue);
+    if (!isDue || shards == 0 || !Reachability.isFirst(node)) {
       return completedFuture(null);
     }
     if (!starts.equals(doneFor)) {

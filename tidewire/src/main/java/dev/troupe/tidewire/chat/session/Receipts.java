@@ -12,6 +12,7 @@ import dev.troupe.tidewire.chat.Signal;
 import dev.troupe.tidewire.chat.presence.Witnesses;
 import dev.troupe.tidewire.conversation.ReadMarks;
 import dev.troupe.tidewire.membership.Fanout;
+import dev.troupe.tidewire.stays.Stays;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
 import java.time.Duration;
@@ -138,9 +139,22 @@ public final class Receipts implements ReadMarks.Listener {
   private void tellAgain() {
     for (String user : untold.keySet().stream().limit(USERS_A_TRY).toList()) {
       if (untold.remove(user) instanceof Untold it && !isVoid(user, it)) {
-        tell(user, it.marks(), null, it.since());
+        tryAgainUnless(
+            parts.get().memberships().read(user).thenApply(stays -> tellOfOpen(user, it, stays)),
+            user,
+            it);
       }
     }
+  }
+
+  /** The user may have been removed or erased while this node was out of reach. */
+  private boolean tellOfOpen(String user, Untold untold, Stays stays) {
+    var marks = new HashMap<>(untold.marks());
+    marks.keySet().retainAll(stays.open().keySet());
+    if (!marks.isEmpty() && !isVoid(user, untold)) {
+      tell(user, Map.copyOf(marks), null, untold.since());
+    }
+    return true;
   }
 
   /**
