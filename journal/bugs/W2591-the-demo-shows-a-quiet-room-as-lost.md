@@ -9,3 +9,5 @@
 **Fix.** The header goes by the client's `live`, and says that a room without a node sleeps.
 
 **Test.** `DemoTest#aQuietRoomIsShownAsBackAfterItsNodeIsKilled`, and the case `versions/demo-waits-for-quiet-room`.
+
+**Cost.** None.

@@ -137,8 +137,8 @@ public final class StoreQueue {
           } else if (isStale) {
             storage.setAsideAsStale();
             LOG.warn(
-                "The store was older than the cluster's horizon, and was set aside as"
-                    + " 'state.stale-TIME'. Delete that once 'status' reports no loss");
+                "The store was older than the cluster's horizon, and was set aside in a folder"
+                    + " whose name begins with 'state.stale-'. Delete that once 'status' reports no loss");
           }
           var store = new FactStore(storage.open(), cells, random);
           witness.onOpened(storage.identity(), storage.position());

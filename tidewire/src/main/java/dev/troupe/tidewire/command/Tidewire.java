@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.command;
 
 import dev.troupe.tidewire.training.EarlyClasses;
+import java.util.List;
 import java.util.Locale;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
@@ -15,6 +16,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {ServeCommand.class, TokenCommand.class, TrainCommand.class})
 public final class Tidewire {
   private static final int ERROR = 2;
+  private static final String WITHOUT_TOOLS =
+      "For 'demo' and 'bench', unpack the release's troupe-tools archive over this one.";
 
   @Option(
       names = {"-h", "--help"},
@@ -39,6 +42,17 @@ public final class Tidewire {
     var line = new CommandLine(new Tidewire());
     for (Subcommands added : ServiceLoader.load(Subcommands.class)) {
       added.commands().forEach(line::addSubcommand);
+    }
+    if (!line.getSubcommands().containsKey("demo")) {
+      var usual = line.getParameterExceptionHandler();
+      line.setParameterExceptionHandler(
+          (mistake, arguments) -> {
+            int status = usual.handleParseException(mistake, arguments);
+            if (arguments.length > 0 && List.of("demo", "bench").contains(arguments[0])) {
+              line.getErr().println(WITHOUT_TOOLS);
+            }
+            return status;
+          });
     }
     return line.setExpandAtFiles(false)
         .setExecutionExceptionHandler(

@@ -274,7 +274,13 @@ onSubmit("#join", (text, input) => {
   if (!rooms.has(name)) join(name);
   choose(name);
 });
-onSubmit("#me", name => {
+onSubmit("#me", (name, input) => {
+  if (/^\.\.?$/.test(name)) {
+    input.setCustomValidity("Nobody may be called . or ..");
+    input.reportValidity();
+    input.oninput = () => input.setCustomValidity("");
+    return;
+  }
   sessionStorage.user = asName(name);
   location.reload();
 });
