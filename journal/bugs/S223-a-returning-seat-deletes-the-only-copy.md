@@ -8,4 +8,4 @@
 
 **Test.** `SavedStoriesTest#aSeatThatWasGivenUpAndComesBackKeepsTheOnlyCopyUntilTheLossIsAccepted`.
 
-**Limit.** Nothing merges them back, since the processes may have saved again meanwhile.
+**Later.** They are [merged back](D2614-a-backup-has-no-manifest.md) until the loss is accepted.

@@ -166,6 +166,9 @@ final class Handbacks {
         noteAbsentHomes(shard);
         shard.noteSuspects();
         noteOnDisk(shard, shard.hasSuspects());
+        if (seats.hasUnacceptedLoss(shard.number) && seats.wasAwayAtTheLoss(shard.number)) {
+          continue; // The homes may have given up as lost what it has yet to return.
+        }
         if (!shard.lastOffers.isEmpty()) {
           start(shard, shard.lastOffers);
         } else if (shard.absent.isEmpty() && !shard.now.isEmpty()) {

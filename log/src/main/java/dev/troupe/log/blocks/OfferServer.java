@@ -24,8 +24,9 @@ import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
- * Answers the {@link Handback}s of spares. Only a few pages of groups that have all their seats are
- * in the store's queue at a time, so the work of a group that has lost one waits behind little.
+ * Answers the {@link Handback}s of spares, and takes {@link ReturnedShards}. Only a few pages of
+ * groups that have all their seats are in the store's queue at a time, so the work of a group that
+ * has lost one waits behind little.
  */
 public final class OfferServer {
   private static final int PAGES_AT_ONCE = 4;
@@ -109,28 +110,65 @@ public final class OfferServer {
     int shard = asked.shard();
     boolean serves = seats.serves(shard, asked.roster());
     switch (asked.question()) {
-      case LogQuestion.Offer(List<SeatEntry> all) when serves -> merge(from, shard, all, reply);
+      case LogQuestion.Offer(List<SeatEntry> all) when serves ->
+          merge(
+              from,
+              shard,
+              all,
+              () -> tellHowWhole(from, shard, mentionsOf(all), true, reply),
+              reply);
       case LogQuestion.Mentions(List<Mention> all)
           when serves && !awaitsCommits() && !fullDisks.isFull() ->
           tellHowWhole(from, shard, all, false, reply);
+      case LogQuestion.Returned returned when serves && seats.hasUnacceptedLoss(shard) ->
+          merge(from, shard, returned.entries(), () -> take(from, shard, returned, reply), reply);
       default -> reply.accept(Questions.NONE);
     }
   }
 
-  private void merge(NodeId from, int shard, List<SeatEntry> offered, Consumer<LogReply> reply) {
-    List<Mention> mentions =
-        offered.stream()
-            .map(it -> new Mention(it.digest(), Objects.requireNonNull(it.head().chain())))
-            .toList();
+  private static List<Mention> mentionsOf(List<SeatEntry> offered) {
+    return offered.stream()
+        .map(it -> new Mention(it.digest(), Objects.requireNonNull(it.head().chain())))
+        .toList();
+  }
+
+  private void merge(
+      NodeId from, int shard, List<SeatEntry> offered, Runnable then, Consumer<LogReply> reply) {
     store.submitFor(
         from,
         JobPriority.REPAIR,
         heads -> {
           offered.forEach(it -> heads.merge(shard, it));
-          return mentions;
+          return true;
         },
-        merged -> tellHowWhole(from, shard, merged, true, reply),
+        _ -> then.run(),
         () -> reply.accept(Questions.NONE));
+  }
+
+  private void take(
+      NodeId from, int shard, LogQuestion.Returned returned, Consumer<LogReply> reply) {
+    boolean isHome = seats.isHome(shard);
+    store
+        .rows()
+        .submitFor(
+            from,
+            shard,
+            JobPriority.REPAIR,
+            entries ->
+                returned.entries().stream()
+                    .map(
+                        it ->
+                            isHome
+                                ? entries.returns().take(shard, it, returned.blocks())
+                                : Long.MAX_VALUE)
+                    .toList(),
+            through -> {
+              reply.accept(new LogReply.Whole(through));
+              if (returned.isLast()) {
+                returned.entries().forEach(it -> repairs.lookAt(shard, it.name()));
+              }
+            },
+            () -> reply.accept(Questions.NONE));
   }
 
   private void tellHowWhole(

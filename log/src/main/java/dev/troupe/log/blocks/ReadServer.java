@@ -66,7 +66,8 @@ public final class ReadServer {
               from,
               asked,
               entries -> new LogReply.Fetched(entries.blocks().lowestIn(shard, gap), 0, true, 0));
-      case LogQuestion.Offer _, LogQuestion.Mentions _ -> offers.onAsked(from, asked);
+      case LogQuestion.Offer _, LogQuestion.Mentions _, LogQuestion.Returned _ ->
+          offers.onAsked(from, asked);
       case LogQuestion.Names names when serves && seats.counts(shard) ->
           answer(from, asked, entries -> list(entries, shard, names));
       case LogQuestion.Ends(List<Bytes> names) when serves && seats.counts(shard) ->

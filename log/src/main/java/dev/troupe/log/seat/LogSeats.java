@@ -230,6 +230,13 @@ public final class LogSeats {
     return rosters.hasUnacceptedLoss(shard);
   }
 
+  /** Whether this node had no seat when the shard's last loss was recorded. */
+  public boolean wasAwayAtTheLoss(int shard) {
+    Group group = Objects.requireNonNull(view).group(shard);
+    int place = group.places().indexOf(self.name());
+    return place < 0 || group.taken().get(place) > roster(shard).lostIn();
+  }
+
   /** Whether it has a seat in this very roster, with the store that took that seat. */
   public boolean serves(int shard, long roster) {
     return shard < shards() && taken[shard] > lostIn && rosters.of(shard).number() == roster;

@@ -200,12 +200,18 @@ public final class Blocks {
   public void onFetched(int shard, Fetch asked, List<Block> found, long goneThrough) {
     LogSlot slot = entries.slot(shard, asked.name());
     if (isOf(slot, asked.epoch())) {
-      slot.writeRun(runs);
-      Amender.doubtAbove(slot, asked.after());
       slot.whole = Math.max(slot.whole, Math.min(goneThrough, asked.through()));
-      found.stream().filter(it -> it.last() > slot.whole).forEach(it -> file(slot, it));
-      entries.write(slot);
+      long whole = slot.whole;
+      fileAll(slot, asked.after(), found.stream().filter(it -> it.last() > whole).toList());
     }
+  }
+
+  /** Files blocks from another disk, which lie above an offset, and writes the slot. */
+  void fileAll(LogSlot slot, long after, List<Block> found) {
+    slot.writeRun(runs);
+    Amender.doubtAbove(slot, after);
+    found.forEach(it -> file(slot, it));
+    entries.write(slot);
   }
 
   /** What is given up of that gap has not expired: it is lost, up to this offset. */

@@ -77,6 +77,16 @@ public sealed interface LogQuestion {
   /** An entry in brief. The chain is without its records. */
   record Mention(EntryDigest digest, Chain chain) {}
 
+  /**
+   * From a former seat, while a loss is on record and not accepted: merge these. A home tells how
+   * {@linkplain LogReply.Whole whole} each is then.
+   *
+   * @param blocks filed ones of the only entry, for a home to take
+   * @param isLast whether no more of those follow, so that it should fetch the rest
+   */
+  record Returned(List<SeatEntry> entries, List<Block> blocks, boolean isLast)
+      implements LogQuestion {}
+
   /** Return your entry, if its head is above this version. */
   record Newer(Bytes name, Version than) implements LogQuestion {}
 

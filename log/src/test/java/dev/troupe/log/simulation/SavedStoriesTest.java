@@ -442,6 +442,10 @@ class SavedStoriesTest {
     assertThat(third.isRunning()).isTrue();
     assertThat(LogDisk.of(third).entry("counter/" + id, view(0).groups().size()).head().isEmpty())
         .isFalse();
+
+    SavingNode.acceptAnyLoss(simulation);
+    simulation.runFor(ofSeconds(5));
+    assertThat(add(operator.index(), id, 0)).as("D2614").isEqualTo(new Outcome.Replied<>(7L));
   }
 
   @Test

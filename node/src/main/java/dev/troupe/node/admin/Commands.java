@@ -65,6 +65,7 @@ public final class Commands implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Commands.class);
   private static final Duration FOR_EVERYONE = Duration.ofSeconds(3);
   private static final Duration FOR_A_CENSUS = Duration.ofSeconds(20);
+  private static final Duration FOR_RETURNED_LOGS = Duration.ofSeconds(15);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
   private static final int MOST_AT_ONCE = 16;
 
@@ -301,8 +302,23 @@ public final class Commands implements AutoCloseable {
     return true;
   }
 
-  private Object acceptLoss() {
+  /** What a disk that has come back had yet to return would be lost with the rest. */
+  private ClusterSurvey surveyOnceReturned() {
+    long deadline = System.nanoTime() + FOR_RETURNED_LOGS.toNanos();
     ClusterSurvey survey = survey();
+    while (!survey.returning().isEmpty()) {
+      if (System.nanoTime() - deadline > 0) {
+        throw Refusal.unavailable(
+            survey.returning() + " are still returning logs from their disks. Try again later");
+      }
+      LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+      survey = survey();
+    }
+    return survey;
+  }
+
+  private Object acceptLoss() {
+    ClusterSurvey survey = surveyOnceReturned();
     boolean endsARestore = subject.restoration().isUnderWay() && survey.looseEnds().backupsSound();
     View view =
         subject.cluster().view().orElseThrow(() -> Refusal.unavailable("It has no view yet"));

@@ -63,6 +63,11 @@ public final class ClusterSurvey {
     return losses.lostRecords();
   }
 
+  /** The nodes that are giving shards with a loss on record what their disks have of them. */
+  public List<String> returning() {
+    return losses.returning();
+  }
+
   /** Whom to ask, by name: the members, and whoever is in reach without being one yet. */
   public static Collection<Member> nodesKnownTo(InspectedNode subject) {
     var nodes = new TreeMap<>(subject.cluster().view().orElse(NO_VIEW).members());

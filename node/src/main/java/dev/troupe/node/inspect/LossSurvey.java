@@ -138,6 +138,13 @@ final class LossSurvey {
     return answers.values().stream().flatMap(it -> it.lostRecords().stream()).distinct().toList();
   }
 
+  List<String> returning() {
+    return answers.entrySet().stream()
+        .filter(it -> it.getValue().returningLogs())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   private List<String> losses() {
     var losses = new ArrayList<String>();
     Loss loss = view.loss();

@@ -49,6 +49,7 @@ import org.jspecify.annotations.Nullable;
  * @param newestVersion the wire version of its release
  * @param lostRecords the durable messages of which it has found no sound copy, in words
  * @param handingOverMillis how old that data is at most. A node of 0.1.0 does not say
+ * @param returningLogs whether it is giving shards with a loss on record what its disk has of them
  */
 public record Vitals(
     InspectedNode.Phase phase,
@@ -81,7 +82,8 @@ public record Vitals(
     Set<String> backupsMembers,
     int newestVersion,
     List<String> lostRecords,
-    @Nullable Long handingOverMillis) {
+    @Nullable Long handingOverMillis,
+    boolean returningLogs) {
   private static final int EXPORTS_NAMED = 5;
 
   /** A node of an older version says nothing of what it has given up, or is behind on. */
@@ -137,7 +139,8 @@ public record Vitals(
         subject.restoration().members(subject),
         Versions.NEWEST,
         subject.log().lostRecords(),
-        subject.state().ageOfHints().toMillis());
+        subject.state().ageOfHints().toMillis(),
+        subject.log().isReturningShards());
   }
 
   private static String inWords(StuckExport export) {

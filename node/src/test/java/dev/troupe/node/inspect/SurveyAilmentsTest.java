@@ -76,7 +76,8 @@ class SurveyAilmentsTest {
             Set.of(),
             0,
             List.of(),
-            0L),
+            0L,
+            false),
         Object::toString);
   }
 }
