@@ -10,7 +10,7 @@ def given_up_disk_returns(r, control):
         for _ in range(8):
             said = r.troupe('status', at=n4)[1]
             if 'SAVED STATE' in said: break
-            log(r.admin('down', 'n1', at=n4)[1][-200:], r.troupe('confirm', 'n2', 'n3', at=n4)[1][-200:]); time.sleep(5)
+            log(r.admin('down', '--yes', 'n1', at=n4)[1][-200:], r.troupe('confirm', '--yes', 'n2', 'n3', at=n4)[1][-200:]); time.sleep(5)
         else: raise RuntimeError(said)
     r.start([n1], secs=40); time.sleep(3); log(r.said(n4)); recover(r, n4, ns); r.troupe('accept-loss', at=n4); time.sleep(3)
     saves = collections.Counter(each(lambda c: r.read('cell', c, 0, at=n4), ids)); lost = [v for c in ids for page in [r.read('history', c, at=n4)] for v in sent[c] if v not in posts(page)]
