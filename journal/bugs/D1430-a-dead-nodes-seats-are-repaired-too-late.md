@@ -30,3 +30,7 @@ In run 17 the heirs' own queues held their names, on a quarter or a sixteenth of
 **Why it is open.** In run 18 all heirs were done within 70 s, but that is one run. An heir that is slow without saying so keeps its place.
 
 **Test.** `HeirStoriesTest`, `PassedOverStoriesTest`, `SteadyStoriesTest` and `ReplicaPlacementTest` have the rules. `HeirStoriesTest#soItIsByNodesThatAreFarSlowerWithoutSayingSo` is marked.
+
+**Measured.** In the marked story the heir ends its merge after 120 s, the other seats compare with it in turn until about 160, and the step has not come at 200. At 5 ms a row, one pass over the 2,000 heads takes 10 s. By reading, the heir alone needs three such passes, to write its heads, find its gaps and file the blocks, which is all of the 30 s that the wait leaves. So no order of the work passes that story. It would take heads that move as whole files.
+
+**Cost.** Hurrying raised a post's p99 from 38 to 45 ms in the median second of a repair, and from 103 to 299 ms in the worst.

@@ -13,3 +13,5 @@
 **Cost.** A machine that does not survive a power cut keeps the cluster waiting until an operator replaces it or gives it up.
 
 **Still open.** That cost is a known issue, and `SavedStoriesTest#afterAPowerCutANodeThatStaysDeadStopsNobody` is marked for it.
+
+No rule can lift it without a possible loss. The four see the same whether the fifth is dead, or late with the only copy while two of them were rolled back. After a mere crash of the processes, [the marks](../a-machine-vouches-for-its-disk.md) tell those apart for the logs, but a power cut takes them.

@@ -12,9 +12,13 @@ A later trace of that case counted classes and CPU. A node had loaded about 11,5
 
 **Fix.** A new chat server makes a join of its own, under a name that no client can use (`Rehearsal`). Until that has worked, or 30 s have passed, `/ready` says no and `serve` prints no address. A node that comes back makes none, nor does one beside an absent member, so no recovery waits for it.
 
-**Test.** `RehearsalTest`, and the case `operations/cold-cluster-stalls`. `Talker` no longer repeats a join. It asks `/ready` first, as a proxy does.
+**Test.** `RehearsalTest`. `Talker` no longer repeats a join. It asks `/ready` first, as a proxy does.
 
 **Cost.** A new node is ready later by one cold join. The cluster keeps one record, one list and one empty room for each node's name.
+
+**Still open.** On one core the case had failed 7 and 10 of its first ten users. It now failed 0, 0, 1 and 5 in four runs, so `OpenBugsTest#aNewClusterOnOneCoreTakesItsFirstJoins` stays marked. A node still loaded 1,160 classes for them: the JSON library's, a post's, and a clerk's where no rehearsal had run one. The idle nodes' cost is flat: heartbeats in code that is not compiled yet.
+
+Four joins for each node and a first use of the JSON library were tried. All ten users then failed, three times, but other tests ran beside those. It showed no gain, and was not kept. A post of the node's own would have to be hidden from every hook.
 
 **What it does not change.** `Node.isReady` knows nothing of an application's code, which the AOT cache warms. The fault runs begin their whole load before their nodes are ready, and on three cores those are then starved.
 

@@ -11,3 +11,7 @@
 **Why it is open.** A shard without voters needs all five seats ([D600](D600-four-of-five-go-on-without-the-only-copy.md)), so its rooms still wait for the slowest of those. Shared state waits for every member.
 
 **Test.** `SlowRestartStoriesTest`. Its `theRoomsOfThatShardRunWithinAMinute` is marked.
+
+In that story the slowest seat takes 70 s to read its rows once, and may have the only copy of any. So no merge can pass it. A room would have to be opened with the promises of all five seats for its name alone, and commit to seats that do not vote yet. That changes the rule which the model checks, and was not built.
+
+**Cost.** A node that says it is ready may have rooms that still wait.

@@ -863,7 +863,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [T2605](T2605-a-hanging-export-holds-up-its-node.md). An export that hangs holds up all topics of its node
 - [D2607](D2607-a-pod-stays-pending-while-a-zone-is-down.md). A pod stays `Pending` while a zone is down
 - [L2608](L2608-runs-that-were-never-traced.md). Runs that failed and were never traced (*open*)
-- [L2609](L2609-a-new-cluster-stalls-on-few-cores.md). A new cluster on few cores makes no progress at first
+- [L2609](L2609-a-new-cluster-stalls-on-few-cores.md). A new cluster on few cores makes no progress at first (*open*)
 - [D2820](D2820-a-merge-from-a-slow-seat-never-ends.md). A merge from a very slow seat never ends
 - [L2610](L2610-much-data-makes-a-restart-slow.md). Much data makes a restart of all nodes slow (*open*)
 - [L3121](L3121-the-benchmark-drops-clients-of-a-starting-node.md). The benchmark drops the clients that it sends to a node which is starting

@@ -14,6 +14,13 @@ import org.junit.jupiter.api.Test;
 class OpenBugsTest {
   @Test
   @Cores(2)
+  @KnownBug(value = "L2609", race = true)
+  void aNewClusterOnOneCoreTakesItsFirstJoins() {
+    assertPasses("open/cold-cluster-stalls");
+  }
+
+  @Test
+  @Cores(2)
   @KnownBug(value = "D2586", race = true)
   void someVolumesThatHaveMovedKeepTheirEpochs() {
     assertPasses("open/moved-comes-too-late");
