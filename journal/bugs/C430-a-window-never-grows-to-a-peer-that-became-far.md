@@ -14,4 +14,8 @@ A longer delay was tried first, and showed what is left: a burst that 128 KB a r
 
 **Cost.** TCP also releases much at once after a loss. So on a narrow link that loses packets, a ping can wait behind 128 KB of each full lane, which is a second at 1 Mbit/s. A separate model review pointed that out. It was not measured.
 
-**Still open.** `WaitingInLineTest#aBurstToAPeerThatHasBecomeFarEndsNoStream` is marked. With 30,000 topics at 400 ms a stream ends as too slow, and subscribers are suspended. With 100 topics none is.
+**The second fix.** With 30,000 topics at 400 ms a stream still ended as too slow. Now a stream measures its quickest round trip anew whenever more live frames wait than its window lets out, although nothing is under way (`Pings#onProbe`). That ping has no queue of its own ahead of it, and is answered after 16 KB. On a narrow link it so adds at most 48 KB to the window, and such a link seldom runs dry. Pings of an idle stream would not do, since their answers wait up to 250 ms for the peer's next packet.
+
+`WaitingInLineTest#aBurstToAPeerThatHasBecomeFarEndsNoStream` failed without that.
+
+**Its cost.** If the peer stalls just then, the window is too large until the next quicker answer.

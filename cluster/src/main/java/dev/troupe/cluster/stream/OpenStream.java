@@ -8,6 +8,7 @@ import dev.troupe.cluster.view.Member;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ final class OpenStream implements Stream {
   private final Progress[] progress = new Progress[LANES.size()];
   private final Waiters[] waiters = new Waiters[LANES.size()];
   private final StreamInbox[] inboxes = new StreamInbox[LANES.size()];
+  private final LaneCredit[] credits = new LaneCredit[LANES.size()];
   private final @Nullable Receiver[] receivers = new Receiver[Channel.values().length];
   private final AtomicReference<@Nullable StreamEnding> ending = new AtomicReference<>();
   private final Pacer pacer;
@@ -53,6 +55,7 @@ final class OpenStream implements Stream {
   private volatile boolean flushedInLastTick;
 
   private Carrier carrier;
+  private Lane delivering = Lane.LIVE;
   private boolean established;
   private boolean finished;
   private long stamp;
@@ -91,6 +94,7 @@ final class OpenStream implements Stream {
       progress[index] = new Progress(lane, outboxes[index], answeredAt);
       waiters[index] = new Waiters(() -> isCongested(lane));
       inboxes[index] = new StreamInbox(this::deliver, owner::shedIncoming);
+      credits[index] = new LaneCredit(lane, inboxes[index]);
     }
     roundTrips =
         new RoundTrips(outboxes[Lane.LIVE.ordinal()], inboxes[Lane.LIVE.ordinal()], answeredAt);
@@ -175,6 +179,11 @@ final class OpenStream implements Stream {
   @Override
   public void whenClear(Lane lane, Runnable task) {
     waiters[lane.ordinal()].add(task);
+  }
+
+  @Override
+  public void holdPeerWhile(Predicate<Lane> isFull) {
+    credits[delivering.ordinal()].holdWhile(isFull);
   }
 
   @Override
@@ -300,6 +309,7 @@ final class OpenStream implements Stream {
 
   void onSegment(Lane lane, long position, byte[] bytes, int offset, int length) {
     establish();
+    delivering = lane;
     boolean delivered = false;
     try {
       inboxes[lane.ordinal()].accept(position, bytes, offset, length);
@@ -378,9 +388,10 @@ final class OpenStream implements Stream {
     }
     long[] received = new long[inboxes.length];
     for (int lane = 0; lane < received.length; lane++) {
-      received[lane] = inboxes[lane].received();
+      received[lane] = credits[lane].grant();
     }
     long newestLiveFrame = outboxes[Lane.LIVE.ordinal()].newestFrame();
+    boolean isProbe = isHeldUpByItsWindow();
     carrier.write(new StreamControl.Status(++stamp, peersStamp, received, newestLiveFrame));
     for (Lane lane : LANES) {
       outboxes[lane.ordinal()].take(
@@ -392,6 +403,16 @@ final class OpenStream implements Stream {
     unacknowledgedBytes = 0;
     sentAt = network.nanoTime();
     pings.onSent(stamp, sentAt);
+    if (isProbe) {
+      pings.onProbe(stamp, sentAt);
+    }
+  }
+
+  /** Whether more live frames wait than may leave, although the link has run dry. */
+  private boolean isHeldUpByItsWindow() {
+    int live = Lane.LIVE.ordinal();
+    return outboxes[live].backlog() > window(live)
+        && Arrays.stream(outboxes).mapToLong(StreamOutbox::underWay).sum() < UNACKNOWLEDGED_BYTES;
   }
 
   /** Takes how many streams the node has, and their beat. */
@@ -413,7 +434,11 @@ final class OpenStream implements Stream {
     countSilence(now);
     pacer.tick(now, stamp, streams, beat);
     flushedInLastTick = now - sentAt < Timing.TICK;
-    if (now - sentAt >= Timing.PING || (!flushedInLastTick && hasBytesToSend())) {
+    boolean owesCredit = false;
+    for (LaneCredit credit : credits) {
+      owesCredit |= credit.tick();
+    }
+    if (owesCredit || now - sentAt >= Timing.PING || (!flushedInLastTick && hasBytesToSend())) {
       flush();
     }
     // The mark moves with what other streams hold.

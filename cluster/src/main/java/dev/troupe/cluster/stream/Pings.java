@@ -1,6 +1,7 @@
 package dev.troupe.cluster.stream;
 
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When the pings were sent that a peer has yet to answer. An answer shows that the peer was in
@@ -15,6 +16,9 @@ final class Pings {
   private long inReachAt;
   private long quickest = Timing.SILENCE;
 
+  /** The ping whose round trip is to replace the quickest. */
+  private @Nullable Ping probe;
+
   Pings(long now) {
     inReachAt = now;
   }
@@ -25,7 +29,19 @@ final class Pings {
     }
   }
 
+  /**
+   * That ping has left with nothing ahead of it, and with enough behind it to be answered at once.
+   * So if it takes longer than the quickest, the peer has become far.
+   */
+  void onProbe(long stamp, long now) {
+    probe = probe == null ? new Ping(stamp, now) : probe;
+  }
+
   void onEcho(long stamp, long now) {
+    if (probe instanceof Ping it && it.stamp <= stamp) {
+      quickest = Math.min(Timing.SILENCE, now - it.sentAt);
+      probe = null;
+    }
     while (!unanswered.isEmpty() && unanswered.getFirst().stamp <= stamp) {
       inReachAt = unanswered.removeFirst().sentAt;
       quickest = Math.min(quickest, now - inReachAt);
@@ -37,7 +53,10 @@ final class Pings {
     return inReachAt;
   }
 
-  /** The shortest round trip so far, which had least queueing in it; half a second at most. */
+  /**
+   * The shortest round trip since the last probe, which had least queueing in it; half a second at
+   * most.
+   */
   long quickest() {
     return quickest;
   }

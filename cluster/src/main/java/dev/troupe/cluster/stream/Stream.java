@@ -2,6 +2,7 @@ package dev.troupe.cluster.stream;
 
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.view.Member;
+import java.util.function.Predicate;
 
 /** This node's end of one stream. Once ended it stays so; the next is a new object. Thread-safe. */
 public interface Stream {
@@ -70,6 +71,13 @@ public interface Stream {
    * later on the network's thread.
    */
   void whenClear(Lane lane, Runnable task);
+
+  /**
+   * For {@link Receiver#onFrame}: the peer gets no more credit on that frame's lane while this
+   * holds, so at most a window follows. The test runs on the network's thread, and must be the same
+   * object each time. A live frame that then waits for 4 s still ends the stream.
+   */
+  default void holdPeerWhile(Predicate<Lane> isFull) {}
 
   /**
    * How many more bytes of what can wait this node's streams take, all together. A lane that is not

@@ -211,6 +211,11 @@ final class StreamOutbox {
     return written - done;
   }
 
+  /** What has been taken and not acknowledged. */
+  long underWay() {
+    return taken - acknowledged;
+  }
+
   long acknowledged() {
     return acknowledged;
   }

@@ -1,5 +1,6 @@
 package dev.troupe.cluster.host;
 
+import static dev.troupe.cluster.protocol.Lane.BULK;
 import static dev.troupe.cluster.protocol.Lane.LIVE;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -234,6 +235,43 @@ class ThreadHostsTest {
     assertThat(b.failure).isNotDone();
   }
 
+  /** D2151. It outlasts the time for which a lane may stand still. */
+  @Test
+  void aFloodedProtocolMakesItsSenderWaitAndLiveMessagesPass() throws Exception {
+    var a = new Node("a");
+    var b = new Node("b");
+    var flooder = a.install("notes", Note.class);
+    var slow = b.install("notes", Note.class);
+    var other = a.install("other", Other.class);
+    var bystander = b.install("other", Other.class);
+    connect(a, b);
+    flooder.expect("start", "first task", "b up");
+    slow.expect("start", "first task", "a up");
+    bystander.expect("start", "first task", "a up");
+    var resume = new CompletableFuture<Boolean>();
+    slow.host.execute(() -> resume.completeOnTimeout(false, 60, SECONDS).join());
+    var note = new Note("x".repeat(100_000));
+
+    for (int count = 0; count < 100; count++) {
+      flooder.host.execute(() -> flooder.host.send(b.member().id(), BULK, note));
+    }
+    await().until(() -> waitingIn(b) > 1 << 20);
+    await().during(Duration.ofSeconds(4)).until(() -> waitingIn(b) < 3 << 19);
+    other.send(b, new Other(1));
+    bystander.expect("a says Other[number=1]");
+    resume.complete(true);
+
+    for (int count = 0; count < 100; count++) {
+      slow.expect("a says " + note);
+    }
+    assertThat(b.transport.statistics().endings()).isEmpty();
+  }
+
+  private static long waitingIn(Node node) {
+    return node.hosts.inboxes().stream().mapToLong(it -> it.bytes().getAsLong()).sum();
+  }
+
+  /** A live message that waits for 4 s may be a signal that is due. */
   @Test
   void aFloodedProtocolLosesTheStreamAndWhatItSendsUnawareNeverEntersTheNext() throws Exception {
     var a = new Node("a");
@@ -259,6 +297,6 @@ class ThreadHostsTest {
     resume.complete(true);
 
     assertThat(sent.get(30, SECONDS)).isFalse();
-    assertThat(b.transport.statistics().endings()).containsKey(Cause.REQUESTED);
+    assertThat(a.transport.statistics().endings()).containsKey(Cause.STUCK);
   }
 }

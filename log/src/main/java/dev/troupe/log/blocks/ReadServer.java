@@ -7,6 +7,7 @@ import dev.troupe.log.seat.LossMark;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.store.JobPriority;
 import dev.troupe.log.store.StorePipeline;
+import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.LogMessage;
@@ -17,10 +18,13 @@ import dev.troupe.log.wire.LogReply;
 import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.log.wire.Version;
 import dev.troupe.process.Bytes;
+import dev.troupe.process.HeapShare;
 import dev.troupe.process.NodeId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +36,13 @@ public final class ReadServer {
   /** A small question can have a large answer, so the asker's bounds do not bound these. */
   private static final long MOST_UNSENT_BYTES = 32 << 20;
 
+  /** For the pages that have been read and not yet sent, beside one of each thread of the store. */
+  private static final long MOST_READ_BYTES = Math.max(16 << 20, HeapShare.PROTOCOL_INBOX.bytes());
+
+  /** The askers' own bounds are enough for such pages. */
+  private static final long UNCOUNTED_BYTES = 16 << 10;
+
+  private final AtomicLong readBytes = new AtomicLong();
   private final Host<LogMessage> host;
   private final LogSeats seats;
   private final StorePipeline store;
@@ -57,7 +68,7 @@ public final class ReadServer {
     boolean hasForgotten = lossMark.isSet();
     switch (asked.question()) {
       case LogQuestion.Fetch fetch when hasRoomFor(from) ->
-          answer(
+          answerCounted(
               from,
               asked,
               entries -> entries.blocks().read(shard, fetch, serves).havingForgotten(hasForgotten));
@@ -133,15 +144,51 @@ public final class ReadServer {
   }
 
   private void answer(NodeId to, Asked asked, Function<Entries, LogReply> work) {
-    store
-        .rows()
-        .submitFor(
-            to,
-            asked.shard(),
-            asked.isAwaited() ? JobPriority.READ : JobPriority.REPAIR,
-            work,
-            it -> reply(to, asked, hasRoomFor(to) ? it : Questions.NONE),
-            () -> reply(to, asked, Questions.NONE));
+    submit(
+        to,
+        asked,
+        work,
+        it -> reply(to, asked, hasRoomFor(to) ? it : Questions.NONE),
+        () -> reply(to, asked, Questions.NONE));
+  }
+
+  /**
+   * A page counts from its read until this thread has passed it on. An answer to this node itself
+   * is in no stream's backlog, and takes one more step.
+   */
+  private void answerCounted(NodeId to, Asked asked, Function<Entries, LogReply.Fetched> read) {
+    var counted = new AtomicLong();
+    Consumer<LogReply> end =
+        reply -> {
+          reply(to, asked, hasRoomFor(to) ? reply : Questions.NONE);
+          if (counted.get() > 0) {
+            host.execute(() -> readBytes.addAndGet(-counted.get()));
+          }
+        };
+    Function<Entries, LogReply> work =
+        entries -> {
+          if (readBytes.get() >= MOST_READ_BYTES) {
+            return Questions.NONE;
+          }
+          LogReply.Fetched page = read.apply(entries);
+          long bytes = page.blocks().stream().mapToLong(Block::weight).sum();
+          if (bytes > UNCOUNTED_BYTES) {
+            counted.set(bytes);
+            readBytes.addAndGet(bytes);
+          }
+          return page;
+        };
+    submit(to, asked, work, end, () -> end.accept(Questions.NONE));
+  }
+
+  private void submit(
+      NodeId to,
+      Asked asked,
+      Function<Entries, LogReply> work,
+      Consumer<LogReply> done,
+      Runnable failed) {
+    JobPriority priority = asked.isAwaited() ? JobPriority.READ : JobPriority.REPAIR;
+    store.rows().submitFor(to, asked.shard(), priority, work, done, failed);
   }
 
   /** Many questions may be let in before the first is answered, so ask again for each answer. */

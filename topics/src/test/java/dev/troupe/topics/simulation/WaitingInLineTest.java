@@ -94,9 +94,8 @@ class WaitingInLineTest {
     cluster.simulation().runUntil(ofSeconds(5), () -> suspended.get() == 90_000);
   }
 
-  /** The link has room to spare, but its round trip has grown. */
+  /** C430. The link has room to spare, but its round trip has grown. */
   @Test
-  @KnownBug("C430")
   void aBurstToAPeerThatHasBecomeFarEndsNoStream() {
     delay = ofMillis(400);
 
