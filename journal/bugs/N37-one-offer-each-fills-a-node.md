@@ -22,4 +22,6 @@ two stories of `OffersDoNotDeadlockTest`, for the idle receiver and for the cens
 **Cost.** Two more fields in that frame. On a new stream, the second heavy offer waits for the first answer. On a node that really holds seven eighths of its budget, a receiver that is never idle gets no heavy offers, so processes that offer to each other in a circle wait until their patience ends.
 A process in a selective `receive` counts as idle, since the offer may be what it waits for. So offers that very many of those leave unread can still fill a node, as can messages that they postpone. No cost was measured.
 
-**Still open.** `OffersDoNotOverflowTest#ifEachOfManyProcessesPostponesOne` is marked. Each of 300 processes postpones one offer of 1 MB, and some die of `MAILBOX_OVERFLOW`.
+**The last fix.** 300 processes each postponed one offer of 1 MB, and some died of `MAILBOX_OVERFLOW`. Now an idle process refuses too, in the last 32nd of the budget. Offers to busy processes stop long before, so only sends or mail that is left unread take a node that far. `OffersDoNotOverflowTest#ifEachOfManyProcessesPostponesOne` failed without that, and the pipelines of N40 still pass.
+
+**Its cost.** A pipeline waits while sends keep its node within 3% of the budget.

@@ -144,10 +144,10 @@ sealed class RemotePid<M> extends AnyPid<M> {
   }
 
   @Override
-  public void awaitRoom() {
+  public void awaitRoom(int bytes) {
     Session session = session();
     if (session != null) {
-      session.throttle.awaitRoom();
+      session.throttle.awaitRoom(bytes);
     }
   }
 
@@ -172,8 +172,8 @@ sealed class RemotePid<M> extends AnyPid<M> {
   }
 
   @Override
-  public boolean holdsBack(long sender) {
-    return session() instanceof Session open && open.throttle.holdsBack(sender);
+  public boolean holdsBack(long sender, long bytes) {
+    return session() instanceof Session open && open.throttle.holdsBack(sender, bytes);
   }
 
   @Override

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds back the senders that fill a congested stream, and only those. A room with one member on a
  * silent node must go on serving the others, so each sender has an allowance for each spell of
- * congestion. Only when very many have drawn on theirs does everybody wait.
+ * congestion. Only when very many have drawn on theirs does everybody wait. But a slow link could
+ * not carry so much in time, so heavy messages wait far sooner, unless the stream is silent.
  *
  * <p>While the other node is behind with decoding, a sender pauses briefly after each allowance. It
  * does not wait for that node to catch up, since one stuck constructor could then stop it for ever.
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class SenderThrottle {
   private static final long ALLOWANCE_BYTES = 256 << 10;
   private static final long ALL_ALLOWANCES_BYTES = 32 << 20;
+  private static final long ALL_FOR_THE_HEAVY_BYTES = 1 << 20;
+  private static final long HEAVY_BYTES = 16 << 10;
 
   private static final long PAUSE_NANOS = 5_000_000;
   private static final int MAX_SENDERS_COUNTED = 100_000;
@@ -45,8 +48,12 @@ final class SenderThrottle {
       drawnByAll.addAndGet(bytes);
     }
 
+    long drawnByTheCrowd() {
+      return drawnByAll.get() - largestFrame.get();
+    }
+
     boolean isOverdrawn(long sender) {
-      return drawnByAll.get() - largestFrame.get() >= ALL_ALLOWANCES_BYTES
+      return drawnByTheCrowd() >= ALL_ALLOWANCES_BYTES
           || drawn.getOrDefault(sender, 0L) >= ALLOWANCE_BYTES;
     }
   }
@@ -85,11 +92,11 @@ final class SenderThrottle {
     return spellThatHoldsCaller() != null;
   }
 
-  /** The same for a number as {@link #count} takes it. */
-  boolean holdsBack(long process) {
+  /** The same for a number as {@link #count} takes it, and a message of this weight. */
+  boolean holdsBack(long process, long bytes) {
     return spell.get() instanceof Spell current
         && isCongested()
-        && current.isOverdrawn(sender(process));
+        && (current.isOverdrawn(sender(process)) || isTooHeavy(bytes, current));
   }
 
   /**
@@ -98,10 +105,24 @@ final class SenderThrottle {
    * together, so each must look again. Every spell lets the first of them through, or ends with the
    * stream.
    */
-  void awaitRoom() {
-    while (spellThatHoldsCaller() instanceof Spell current
-        && OwnThreads.mayHoldCaller()
-        && current.waiting.await(Timing.THROTTLED)) {}
+  void awaitRoom(int bytes) {
+    while (spell.get() instanceof Spell current && isCongested() && OwnThreads.mayHoldCaller()) {
+      if (current.isOverdrawn(sender())) {
+        if (!current.waiting.await(Timing.THROTTLED)) {
+          return;
+        }
+      } else if (isTooHeavy(bytes, current)) {
+        current.waiting.await(Timing.PING); // It must notice a silence.
+      } else {
+        return;
+      }
+    }
+  }
+
+  private boolean isTooHeavy(long bytes, Spell current) {
+    return bytes >= HEAVY_BYTES
+        && current.drawnByTheCrowd() >= ALL_FOR_THE_HEAVY_BYTES
+        && !stream.isSilent();
   }
 
   /** Blocks the calling thread while the stream is congested, if it has used up its allowance. */

@@ -27,8 +27,8 @@ abstract class SingleUse<M> extends Destination<M> {
   }
 
   @Override
-  public final void awaitRoom() {
-    route.awaitRoom();
+  public final void awaitRoom(int bytes) {
+    route.awaitRoom(bytes);
   }
 
   @Override

@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
@@ -142,7 +141,6 @@ class SlowLinkTest {
   }
 
   @Test
-  @KnownBug("N65")
   void norOfACrowdWhoseRowsAllWaitForOneLookUp() {
     perRow = ofMillis(1);
     start("large");
@@ -156,6 +154,22 @@ class SlowLinkTest {
 
     cluster.simulation().runFor(ofSeconds(120));
     assertThat(handled.size()).isEqualTo(300);
+  }
+
+  @Test
+  void norOfACrowdThatSendsThemByPid() {
+    perRow = ofMillis(1);
+    start("large");
+    Pid<Row> consumer =
+        cluster.await(cluster.node(1).<Row>kept("large", "main").whereIs()).orElseThrow();
+    Bytes padding = Bytes.copyOf(new byte[200 << 10]);
+
+    for (int sender = 0; sender < 150; sender++) {
+      var row = new Row(sender, padding);
+      var _ = cluster.spawn(1, _ -> consumer.send(row));
+    }
+
+    cluster.simulation().runUntil(ofSeconds(120), () -> handled.size() == 150);
   }
 
   private void spreadRows() {

@@ -111,7 +111,7 @@ abstract class LocalPid<M> extends AnyPid<M> {
   private boolean nodeAdmits(int bytes) {
     return MailboxBudget.ignores((long) bytes + MailboxEntry.OVERHEAD_BYTES)
         || !(this instanceof Process<?> process)
-        || process.awaitsMail()
+        || (process.awaitsMail() && engine.budget.hasRoomForTheIdle())
         || !process.isAlive()
         || engine.budget.roomBelowBrim(1) > 0;
   }

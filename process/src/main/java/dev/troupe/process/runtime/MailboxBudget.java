@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Offers stop short of the limit. Past half of it, a mailbox that counts refuses them. Past the
  * <em>brim</em>, at seven eighths, so does an empty one of a busy process, unless the offer is too
- * light to count. An idle process never refuses, so the last stage of a pipeline always drains.
+ * light to count. An idle process still takes them, so the last stage of a pipeline drains. But it
+ * may only postpone them, so in the last 32nd it refuses them too.
  */
 final class MailboxBudget {
   private static final int GRAIN_BITS = 10;
@@ -102,7 +103,16 @@ final class MailboxBudget {
    * mail may be shared or gone, so a census is begun for those who ask again.
    */
   long roomBelowBrim(long wanted) {
-    long room = ((limitGrains - limitGrains / 8) << GRAIN_BITS) - usedBytes();
+    return roomBelow(limitGrains - limitGrains / 8, wanted);
+  }
+
+  /** Whether a process that waits for mail may be offered some that counts. */
+  boolean hasRoomForTheIdle() {
+    return roomBelow(limitGrains - limitGrains / 32, 1) > 0;
+  }
+
+  private long roomBelow(long grains, long wanted) {
+    long room = (grains << GRAIN_BITS) - usedBytes();
     if (room < wanted && unfinished == null && engine.nanoTime() >= nextRecountAt) {
       if (beginRecount() instanceof MailboxCensus begun) {
         advanceLater(begun);

@@ -120,8 +120,11 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
     return !isCongested();
   }
 
-  /** Runs on the sender's thread before {@link #deliver}, and may block until a stream has room. */
-  public void awaitRoom() {}
+  /**
+   * Runs on the sender's thread before {@link #deliver}, and may block until a stream has room for
+   * a message of this weight.
+   */
+  public void awaitRoom(int bytes) {}
 
   /** Runs on the sender's thread after {@link #deliver}, and may block to hold it back. */
   public void pace() {}

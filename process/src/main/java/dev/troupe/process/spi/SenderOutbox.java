@@ -374,6 +374,8 @@ public final class SenderOutbox implements Attachment {
     update(
         () -> {
           if (whenEmpty != null && owner.isEndAwaited()) {
+            due.addAll(lanes.values()); // Some may only have been waiting for a stream.
+            advance();
             all().forEach(entry -> entry.drop(Reason.NO_CONNECTION));
           } else if (whenEmpty != null) {
             after(ProcessTiming.BEFORE_THE_WARNING, this::giveUp);
@@ -438,7 +440,7 @@ public final class SenderOutbox implements Attachment {
     while (lane.first() instanceof OutboxEntry first) {
       if (first.state != State.RESOLVED
           || CallbackOrder.holdsBack(first)
-          || !fitsStream(lane, first.receiver)
+          || !fitsStream(lane, first)
           || !maySend()) {
         lane.overdrawn = 0;
         return;
@@ -453,13 +455,14 @@ public final class SenderOutbox implements Attachment {
     due.remove(lane);
   }
 
-  /** The signals of a process that has ended could not wait for a stream, so nor do its entries. */
-  private boolean fitsStream(OutboxLane lane, @Nullable AnyPid<?> receiver) {
-    if (receiver == null || whenEmpty != null || lane.hasTurn) {
+  /** The signals of an end that is awaited could not wait for a stream, so nor do its entries. */
+  private boolean fitsStream(OutboxLane lane, OutboxEntry entry) {
+    AnyPid<?> receiver = entry.receiver;
+    if (receiver == null || (whenEmpty != null && owner.isEndAwaited()) || lane.hasTurn) {
       lane.hasTurn = false;
       return true;
     }
-    if (!lane.awaitsTurn && receiver.holdsBack(sender())) {
+    if (!lane.awaitsTurn && receiver.holdsBack(sender(), entry.weight())) {
       lane.awaitsTurn = true;
       receiver.onLinksTurn(() -> update(() -> onTurn(lane)));
     }

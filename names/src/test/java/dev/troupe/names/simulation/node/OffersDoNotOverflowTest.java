@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Name;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.runtime.NamesService;
@@ -143,7 +142,6 @@ class OffersDoNotOverflowTest {
   }
 
   @Test
-  @KnownBug("N37")
   void ifEachOfManyProcessesPostponesOne() {
     var processes = cluster.node(0).processes();
     Behavior<Object> postponing = (self, _) -> self.postpone();
