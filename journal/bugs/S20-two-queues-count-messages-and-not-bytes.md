@@ -13,8 +13,8 @@ kept 200 changes of 1 MB, and would have kept 100,000. Either can fill the heap;
 
 **What failed on the way.** Nothing.
 
-**What is left.** The bounds hold for each group and each subscription, and no budget covers all of a node's together. A group holds its messages for 5 s at most.
-
 **Cost.** Eight bytes for each subscription, and one small object for each change that waits. Not measured.
 
-**Still open.** `HeavyBacklogsTest#allGroupsTogetherHaveABoundToo` is marked.
+**The second fix.** No budget covered all of a node's groups and subscriptions together. Now `Backlogs` gives them a 32nd of the heap, and 1 GiB at most. One may grow only to three times the room that is left, so the largest is refused first. A change that many subscriptions hold counts once. `HeavyBacklogsTest#allGroupsTogetherHaveABoundToo` failed without that, and `BacklogsTest` has the rule.
+
+**Its cost.** On a heap of under 6 GiB, a stuck subscription ends before it is 128 MiB behind. The share comes from that of the [stored keys](D2031-stored-keys-outgrow-the-heap.md), which now have a file.

@@ -3,7 +3,6 @@ package dev.troupe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.fixture.InJvmCluster;
 import dev.troupe.process.Pid;
 import dev.troupe.state.Kind;
@@ -44,7 +43,6 @@ class HeavyBacklogsTest {
 
   /** The messages are one string here, so the heap does not fill. */
   @Test
-  @KnownBug("S20")
   void allGroupsTogetherHaveABoundToo(@TempDir Path folder) {
     try (Node alone = new InJvmCluster().init(folder, 3).builder("n0").start()) {
       long refused =

@@ -39,8 +39,11 @@ public enum HeapShare {
   /** The recent keys that durable topics have read back after a change of owner. */
   KEYS_READ_BACK(1 / 32.0, 0),
 
-  /** The older keys that durable topics have read from disk for a late retry. */
-  STORED_KEYS(1 / 16.0, 0),
+  /** The older keys that durable topics have read from disk for a late retry. More go to a file. */
+  STORED_KEYS(1 / 32.0, 0),
+
+  /** What waits for a stuck subscription to shared state, or for a group that is out of reach. */
+  STATE_BACKLOGS(1 / 32.0, 0),
 
   /** This node's subscriptions to shared state, at 256 bytes each. */
   SUBSCRIPTIONS(1 / 16.0, 0),

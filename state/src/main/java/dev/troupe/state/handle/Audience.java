@@ -8,6 +8,7 @@ import dev.troupe.state.StateUnavailableException;
 import dev.troupe.state.WrongTypeException;
 import dev.troupe.state.crdt.Places;
 import dev.troupe.state.crdt.Row;
+import dev.troupe.state.gateway.Backlogs;
 import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.read.Follower;
 import dev.troupe.state.read.MirrorSubject;
@@ -34,7 +35,7 @@ final class Audience<M> implements Follower {
   private static final int MAX_WAITING = 10_000;
   private static final long MAX_WAITING_BYTES = MailboxLimit.DEFAULT.bytes();
 
-  private record Waiting<M>(int bytes, CompletableFuture<List<Pid<M>>> receivers) {}
+  private record Waiting<M>(Backlogs.Charge charge, CompletableFuture<List<Pid<M>>> receivers) {}
 
   private enum Phase {
     NEW,
@@ -69,7 +70,8 @@ final class Audience<M> implements Follower {
         return CompletableFuture.completedFuture(now.size());
       }
       // A mutable message must fail in the sender, and not later.
-      var held = new Waiting<M>(Messages.weigh(message), new CompletableFuture<>());
+      var held =
+          new Waiting<M>(gateway.backlogs().of(Messages.weigh(message)), new CompletableFuture<>());
       Phase found = lock.getInTurn(() -> hold(held));
       if (found == Phase.NEW) {
         gateway.follow(this);
@@ -100,13 +102,16 @@ final class Audience<M> implements Follower {
     if (found == Phase.CURRENT || found == Phase.CLOSED) {
       return found;
     }
-    if (waiting.size() >= MAX_WAITING || waitingBytes > MAX_WAITING_BYTES) {
+    phase = found == Phase.NEW ? Phase.FETCHING : found;
+    if (waiting.size() >= MAX_WAITING
+        || waitingBytes > MAX_WAITING_BYTES
+        || !gateway.backlogs().letsGrow(waitingBytes)) {
       held.receivers.completeExceptionally(unavailable());
       return found;
     }
     waiting.add(held);
-    waitingBytes += held.bytes;
-    phase = found == Phase.NEW ? Phase.FETCHING : found;
+    held.charge.hold();
+    waitingBytes += held.charge.bytes();
     return found;
   }
 
@@ -174,7 +179,8 @@ final class Audience<M> implements Follower {
     if (next == null) {
       phase = phase == Phase.SENDING ? Phase.CURRENT : phase;
     } else {
-      waitingBytes -= next.bytes;
+      next.charge.release();
+      waitingBytes -= next.charge.bytes();
     }
     return Optional.ofNullable(next);
   }
@@ -215,6 +221,7 @@ final class Audience<M> implements Follower {
     gateway.unfollow(this);
     group.forget(this);
     for (Waiting<M> each : unsent) {
+      each.charge.release();
       gateway.processes().execute(() -> each.receivers.completeExceptionally(failure));
     }
   }

@@ -9,6 +9,7 @@ import dev.troupe.state.Subscription;
 import dev.troupe.state.WrongTypeException;
 import dev.troupe.state.crdt.Places;
 import dev.troupe.state.crdt.Row;
+import dev.troupe.state.gateway.Backlogs;
 import dev.troupe.state.gateway.ProcessPort;
 import dev.troupe.state.read.Follower;
 import dev.troupe.state.read.MirrorSubject;
@@ -38,7 +39,14 @@ final class StateSubscriber<C, M>
   private static final long REFERENCE_BYTES = 4;
 
   /** Decodes and sends one change, which holds on to so many bytes; or ends a {@link #catchUp}. */
-  private record Sending(long bytes, Runnable task, Runnable ifDropped) {}
+  private record Sending(
+      long bytes, Runnable task, Runnable ifDropped, Backlogs.@Nullable Charge charge) {
+    void release() {
+      if (charge != null) {
+        charge.release();
+      }
+    }
+  }
 
   private final SharedHandle<?, C> handle;
   private final Pid<M> process;
@@ -135,7 +143,7 @@ final class StateSubscriber<C, M>
 
   @Override
   public void onSnapshot(List<Row> rows) {
-    guard(() -> onWorker(0, () -> madeIn.run(() -> sendSnapshot(rows))));
+    guard(() -> onWorker(null, 0, () -> madeIn.run(() -> sendSnapshot(rows))));
   }
 
   private void sendSnapshot(List<Row> rows) {
@@ -166,7 +174,9 @@ final class StateSubscriber<C, M>
             bytes += REFERENCE_BYTES * (difference.before().size() + difference.after().size());
           }
           onWorker(
-              bytes, () -> handle.classOfChanges().run(() -> sendChange(arrived, differences)));
+              transition,
+              bytes,
+              () -> handle.classOfChanges().run(() -> sendChange(arrived, differences)));
         });
   }
 
@@ -208,7 +218,7 @@ final class StateSubscriber<C, M>
     } else if (waiting == null) {
       sent.complete(this);
     } else {
-      waiting.add(new Sending(0, WorkClass.inherit(() -> sent.complete(this)), fail));
+      waiting.add(new Sending(0, WorkClass.inherit(() -> sent.complete(this)), fail, null));
     }
     return sent;
   }
@@ -218,27 +228,35 @@ final class StateSubscriber<C, M>
     end(null);
   }
 
-  private void onWorker(long bytes, Runnable sending) {
-    if (enqueue(new Sending(bytes, sending, () -> {}))) {
+  private void onWorker(@Nullable Transition source, long bytes, Runnable sending) {
+    if (enqueue(source, bytes, sending)) {
       processes().execute(this::sendWaiting);
     }
   }
 
   /** Returns whether it is the first, so that nobody is sending yet. */
-  private synchronized boolean enqueue(Sending sending) {
+  private synchronized boolean enqueue(@Nullable Transition source, long bytes, Runnable task) {
     if (closed) {
       return false;
     }
     boolean first = waiting == null;
+    Backlogs backlogs = handle.location.gateway().backlogs();
     if (waiting == null) {
       waiting = new ArrayDeque<>(2);
-    } else if (waiting.size() >= MAX_WAITING || waitingBytes > MAX_WAITING_BYTES) {
+    } else if (waiting.size() >= MAX_WAITING
+        || waitingBytes > MAX_WAITING_BYTES
+        || (waiting.size() > 1 && !backlogs.letsGrow(waitingBytes))) {
       throw new IllegalStateException(
           "It is %d changes of %d bytes behind. Look for a slow toMessage function or constructor"
               .formatted(waiting.size(), waitingBytes));
     }
-    waiting.add(sending);
-    waitingBytes += sending.bytes;
+    // Nearly every change finds none before it, and so touches no shared count.
+    Backlogs.Charge charge = source == null || first ? null : backlogs.shared(source, bytes);
+    if (charge != null) {
+      charge.hold();
+    }
+    waiting.add(new Sending(bytes, task, () -> {}, charge));
+    waitingBytes += bytes;
     return first;
   }
 
@@ -249,6 +267,7 @@ final class StateSubscriber<C, M>
       return null;
     }
     waitingBytes -= next.bytes;
+    next.release();
     return next.task;
   }
 
@@ -291,6 +310,7 @@ final class StateSubscriber<C, M>
       waiting = null;
     }
     if (dropped != null) {
+      dropped.forEach(Sending::release);
       processes().execute(() -> dropped.forEach(sending -> sending.ifDropped.run()));
     }
     handle.location.gateway().unfollow(this);
