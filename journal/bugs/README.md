@@ -93,7 +93,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [S37](S37-closing-many-subscriptions-stalls-a-home.md). When many subscriptions to the entries of one map end, a home stalls
 - [S38](S38-removes-of-two-versions-take-each-others-adds.md). Two versions that remove and add at once remove each other's add
 - [S19](S19-a-crowd-that-publishes-blocks-shared-state.md). A crowd that publishes to a group blocks the thread of shared state
-- [S20](S20-two-queues-count-messages-and-not-bytes.md). What waits for a group's members or for a slow subscription is counted in messages, and not in bytes (*open*)
+- [S20](S20-two-queues-count-messages-and-not-bytes.md). What waits for a group's members or for a slow subscription is counted in messages, and not in bytes
 - [S29](S29-a-damaged-current-is-never-set-aside.md). A store whose file `CURRENT` names a missing manifest is never set aside
 - [S39](S39-small-changes-of-a-large-entry-end-a-subscription.md). Small changes of a large entry end a healthy subscription
 - [S40](S40-a-lens-removes-what-nobody-removed.md). A home that comes back removes a kept process's entries that nobody removed
@@ -156,7 +156,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [N34](N34-a-process-started-during-a-cut-stays-down.md). A kept process that was started during a partition stays down if its node dies before the heal
 - [N35](N35-fetches-of-many-signals-fill-the-heap.md). When many watched senders end together, their fetches fill their node's heap
 - [N36](N36-a-dead-process-changes-groups-and-subscriptions.md). A dead process can still change the groups and subscriptions of others
-- [N37](N37-one-offer-each-fills-a-node.md). One offer each to many busy processes fills their node (*open*)
+- [N37](N37-one-offer-each-fills-a-node.md). One offer each to many busy processes fills their node
 - [N38](N38-a-revival-waits-for-a-dead-home.md). A process that was started during a cut waits for the dead node's copy of the ledger
 - [N39](N39-an-orphan-without-a-host-keeps-lists-incomplete.md). A kept process whose kind no node hosts keeps every list of subscribers incomplete
 - [N40](N40-refusing-offers-to-idle-processes-is-a-deadlock.md). A pipeline deadlocks when a nearly full node refuses offers to idle processes
@@ -216,7 +216,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [N116](N116-a-bystander-misses-the-end-of-a-try.md). A sender misses the end of each try, beside one that is in a hurry
 - [N124](N124-offers-from-every-node-overflow-a-mailbox.md). Offers from every node at once overflow a mailbox
 - [N125](N125-a-closing-heir-gives-a-successor-no-time.md). A closing heir gives a successor no time for its work
-- [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)
+- [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream
 - [N134](N134-one-callback-holds-up-all-others.md). One callback's send by a registered name holds up all other callbacks
 - [N135](N135-a-sender-is-held-back-for-a-name-that-nobody-can-answer.md). A sender is held back for ever where no node could answer
 - [N230](N230-a-cut-off-successor-waits-two-leases.md). A successor beyond a cut waits for two leases
@@ -433,7 +433,7 @@ Those marked *open* are not, or not wholly, fixed.
 **On thirty machines**
 - [S430](S430-a-slow-home-holds-up-sign-ins.md). A home with a slow disk holds up sign-ins for as long as it is slow
 - [S431](S431-a-slow-disk-keeps-a-node-from-becoming-ready.md). A node that restarts on a slow disk is not ready after a minute
-- [C430](C430-a-window-never-grows-to-a-peer-that-became-far.md). A stream to a peer that has become far ends as too slow (*open*)
+- [C430](C430-a-window-never-grows-to-a-peer-that-became-far.md). A stream to a peer that has become far ends as too slow
 - [N460](N460-a-zone-dies-during-a-repair.md). A zone that dies while a lost node is being replaced stops the cluster for good (*open*)
 - [D1300](D1300-a-restart-beside-two-dead-nodes-waits.md). After a restart beside two dead nodes, logs wait for an operator (*open*)
 - [C3120](C3120-replaced-voters-can-begin-a-second-history.md). Replaced voters that run on beyond a cut can begin a second history
@@ -763,7 +763,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [W1854](W1854-a-held-erasure-takes-later-posts.md). An erasure that a proxy has held takes later posts
 - [W1855](W1855-a-stranger-stays-by-trickling.md). A stranger stays for 85 minutes by trickling
 - [W2150](W2150-an-erasure-behind-a-balancer-never-ends.md). An erasure behind a balancer never ends
-- [D2151](D2151-a-crowd-of-huge-pages-ends-a-stream.md). A crowd that reads huge messages ends a stream (*open*)
+- [D2151](D2151-a-crowd-of-huge-pages-ends-a-stream.md). A crowd that reads huge messages ends a stream
 - [T1850](T1850-listing-topics-throws-before-the-logs-are-in-use.md). Listing a shard's topics throws before the logs are in use
 - [D1940](D1940-an-erased-text-stays-where-its-run-was-cut.md). An erased text stays where its run was before it was cut
 - [D2000](D2000-commits-wait-again-and-again-for-a-silent-zone.md). Commits wait again and again for a silent zone
@@ -873,6 +873,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2614](D2614-a-backup-has-no-manifest.md). A restore from the wrong or uneven copies is called sound
 - [D2615](D2615-keys-cannot-be-revoked.md). A leaked key cannot be revoked, and two ports have no TLS
 - [L2616](L2616-costs-that-outgrow-their-job.md). Some requests cost far more than their answers (*open*)
+- [W3090](W3090-a-timer-of-reads-never-ends.md). The process that times a read never ends
 - [L2617](L2617-remainders-of-earlier-fixes.md). Small remainders of earlier fixes
 - [D2618](D2618-an-edit-shows-expired-posts-again.md). An edit shows posts again that were beyond their room's size
 - [D2619](D2619-a-loss-after-a-restore-goes-unrecorded.md). In a cluster that was once restored, lost posts can go unrecorded

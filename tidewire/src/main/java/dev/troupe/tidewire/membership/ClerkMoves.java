@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * senders ask its next run. Thread-safe.
  */
 final class ClerkMoves {
-  private static final Factory<Boolean, HowLong> TIMER =
+  static final Factory<Boolean, HowLong> TIMER =
       new Factory<>("chat/time-a-read", Boolean.class, HowLong.class);
 
   private static final Logger LOG = LoggerFactory.getLogger(ClerkMoves.class);
@@ -129,7 +129,13 @@ final class ClerkMoves {
 
     @Override
     public void onMessage(Context<HowLong> self, HowLong question) {
-      self.onComplete(timeARead(question.user()), question.reply()::send, _ -> {});
+      self.onComplete(
+          timeARead(question.user()),
+          nanos -> {
+            question.reply().send(nanos);
+            self.stop();
+          },
+          _ -> self.stop());
     }
 
     @Override

@@ -96,6 +96,21 @@ class ClerkMovesTest {
     assertThat(verdicts).allMatch(it -> it.join() instanceof Verdict.Done);
   }
 
+  /** W3090. */
+  @Test
+  void theProcessThatTimesAReadEnds() {
+    Class<?>[] messages = Memberships.MESSAGES.toArray(Class<?>[]::new);
+    try (Node node = Node.builder().unsafeSingleCopy().messages(messages).start()) {
+      start(node.awaitReady(PATIENCE));
+      Pid<ClerkMoves.HowLong> timer =
+          node.cluster().launch(node.id().name(), ClerkMoves.TIMER, true, PATIENCE).join();
+
+      timer.<Long>ask(reply -> new ClerkMoves.HowLong("ada", reply), PATIENCE).exceptionally(_ -> 0L).join();
+
+      assertThat(node.whenDown(timer)).succeedsWithin(PATIENCE);
+    }
+  }
+
   private void startWithTheClerkOnASlowNode(Path folder, int millisARound) {
     nodes.init(folder, 3);
     Class<?>[] messages = Memberships.MESSAGES.toArray(Class<?>[]::new);
