@@ -8,6 +8,6 @@
 
 **Options that lost.** A filter that the seats store changes the folder format, and an owner still needs heap in proportion to the keys. [Shorter fingerprints](../volumes.md#keys) only move the limit.
 
-**Test.** `StoredKeysTest#keysBeyondTheHeapAreFiledAndNoneIsReadTwice` and the four after it. The case `keys/stored-keys` shows it on real nodes.
+**Test.** `StoredKeysTest#keysBeyondTheHeapAreFiledAndNoneIsReadTwice` and the four after it. The case `limits/stored-keys` shows it on real nodes.
 
 **Cost.** 16 bytes of the owner's disk for each filed key, and a change of thread and a few page reads for each post without a position in such a room. While that disk is full or hangs, those posts are refused as `overloaded`, and never as `too_late`. A new owner still reads all of a room's keys once, when the first such post comes.

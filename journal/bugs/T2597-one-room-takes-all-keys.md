@@ -10,6 +10,6 @@
 
 **Option that lost.** A durable topic could forget its recent keys early, and find them among the stored ones. That would never refuse, but topics in memory would still need this rule.
 
-**Test.** `TopicLogTest#aFloodOfKeysLeavesOtherTopicsRoomForThousands`. The case `keys/one-room-takes-all-keys` shows it on real nodes.
+**Test.** `TopicLogTest#aFloodOfKeysLeavesOtherTopicsRoomForThousands`. The case `limits/one-room-takes-all-keys` shows it on real nodes.
 
 **Cost.** One topic gets at most 66% of the budget, where it got 75%.

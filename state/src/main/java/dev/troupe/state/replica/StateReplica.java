@@ -23,6 +23,7 @@ import dev.troupe.state.peer.BatchingOutbox;
 import dev.troupe.state.peer.Holders;
 import dev.troupe.state.peer.StatePeers;
 import dev.troupe.state.store.FactStore;
+import dev.troupe.state.store.RowReader;
 import dev.troupe.state.store.Slice;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -175,23 +176,17 @@ public final class StateReplica {
     if (intents.isEmpty()) {
       return QueryAnswer.busy(query.id());
     }
+    RowReader rows = store.rows();
     Slice slice =
-        store
-            .rows()
-            .within(
-                shard,
-                query.key(),
-                query.scope(),
-                query.from(),
-                query.limit(),
-                query.needsValues());
+        query.purpose() == Query.Purpose.COUNT
+            ? rows.count(shard, query.key(), query.scope(), query.from(), query.limit())
+            : rows.within(
+                shard, query.key(), query.scope(), query.from(), query.limit(), query.needsValues());
     CausalContext causalContext = store.causalContext(shard);
     return new QueryAnswer(
         query.id(),
         isRead ? QueryAnswer.Standing.CAUGHT_UP : QueryAnswer.Standing.PARTIAL,
-        query.purpose() == Query.Purpose.COUNT
-            ? slice.counted(query.scope()).withRows(List.of())
-            : slice,
+        slice,
         intents.get(),
         select(query.probe(), causalContext::removedAmong),
         select(query.expected(), causalContext::unseenAmong));

@@ -32,6 +32,10 @@ public record PlaceCount(int places, long checksum) {
     return new PlaceCount(places, checksum);
   }
 
+  PlaceCount minus(PlaceCount other) {
+    return new PlaceCount(places - other.places, checksum - other.checksum);
+  }
+
   public PlaceCount plus(PlaceCount other) {
     return new PlaceCount(places + other.places, checksum + other.checksum);
   }

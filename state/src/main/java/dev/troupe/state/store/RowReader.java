@@ -11,6 +11,7 @@ import dev.troupe.state.crdt.Row;
 import dev.troupe.state.crdt.Share;
 import dev.troupe.state.disk.Table;
 import dev.troupe.state.memory.RowTree;
+import dev.troupe.state.store.CountedStretches.Stretch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -105,6 +106,52 @@ public final class RowReader {
     }
     boolean mayClash = found.rows.isEmpty() && scope.length() > 0;
     return new Slice(found.rows, found.next, mayClash ? held.typeInsteadOf(key, scope) : "");
+  }
+
+  /**
+   * Counts the places from a position on, and gives no rows. It passes over all that it has counted
+   * before and that has not changed since, and reads up to {@code limit} rows.
+   */
+  public Slice count(int shard, String key, Bytes scope, Bytes from, int limit) {
+    if (!(shards.find(shard) instanceof StoredShard held) || from.length() == 0) {
+      return within(shard, key, scope, from, limit, false).counted(scope).withRows(List.of());
+    }
+    PlaceCount known = PlaceCount.NONE;
+    Bytes at = from;
+    while (held.counted.at(key, scope, at) instanceof Stretch stretch) {
+      known = known.plus(stretch.count());
+      at = stretch.next();
+    }
+    Slice read = countUnknown(held, key, scope, at, limit);
+    return new Slice(List.of(), read.next(), "", known.plus(read.count()));
+  }
+
+  /** A stretch that is noted has room to grow, and one that has shrunk joins the next. */
+  private Slice countUnknown(StoredShard held, String key, Bytes scope, Bytes from, int limit) {
+    Stretch following = held.counted.after(key, scope, from);
+    var found = new Gatherer(limit, false);
+    byte[] to = following != null ? following.start() : Places.after(Layout.row(key, scope));
+    gather(held, key, Layout.row(key, from), to, found);
+    Bytes next = found.isFull() || following == null ? found.next : following.from();
+    Slice read =
+        found.isFull()
+            ? new Slice(found.rows, next, "").counted(scope)
+            : new Slice(found.rows, next, "", PlaceCount.of(found.rows, scope));
+    if (found.isFull() && found.rows.size() > 1) {
+      Slice half = new Slice(found.rows.subList(0, found.rows.size() / 2), next, "").counted(scope);
+      held.counted.add(new Stretch(key, scope, from, half.next(), half.count()));
+      if (!half.next().equals(read.next())) {
+        PlaceCount rest = read.count().minus(half.count());
+        held.counted.add(new Stretch(key, scope, half.next(), read.next(), rest));
+      }
+    } else if (following != null && found.rows.size() < limit / 8) {
+      held.counted.add(
+          new Stretch(key, scope, from, following.next(), read.count().plus(following.count())));
+      return new Slice(List.of(), following.next(), "", read.count().plus(following.count()));
+    } else if (read.hasMore()) {
+      held.counted.add(new Stretch(key, scope, from, read.next(), read.count()));
+    }
+    return read;
   }
 
   /**
@@ -240,10 +287,14 @@ public final class RowReader {
   private void gather(StoredShard held, String key, Bytes scope, Bytes from, Gatherer found) {
     byte[] prefix = Layout.row(key, scope);
     byte[] start = from.length() == 0 ? prefix : Layout.row(key, from);
+    gather(held, key, start, Places.after(prefix), found);
+  }
+
+  private void gather(StoredShard held, String key, byte[] start, byte[] end, Gatherer found) {
     if (held.settled.isEmpty() || table.get(Layout.key(key)) == null) {
-      held.recent.scan(start, Places.after(prefix), found);
+      held.recent.scan(start, end, found);
     } else {
-      scanBoth(held.recent, start, Places.after(prefix), found);
+      scanBoth(held.recent, start, end, found);
     }
   }
 

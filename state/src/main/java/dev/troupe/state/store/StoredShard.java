@@ -24,6 +24,7 @@ final class StoredShard {
   private final Log log;
   final RowTree recent;
   final Settled settled;
+  final CountedStretches counted = new CountedStretches();
   private CausalContext causalContext;
   private Dots retired = new Dots();
   private int seenBytes;
@@ -179,6 +180,7 @@ final class StoredShard {
   private void put(byte[] entry, Row row) {
     byte[] value = Layout.rowValue(row);
     watched.onAdded(number, row);
+    counted.onChanged(entry);
     if (recent.hasRoom(entry, value)) {
       recent.add(entry, value);
       log.addRow(number, entry, value);
@@ -211,8 +213,10 @@ final class StoredShard {
   }
 
   private void delete(long writer, int counter) {
-    byte[] entry = recent.remove(writer, counter);
-    watched.onRemoved(number, entry != null ? entry : settled.remove(writer, counter), counter);
+    byte[] inMemory = recent.remove(writer, counter);
+    byte[] entry = inMemory != null ? inMemory : settled.remove(writer, counter);
+    watched.onRemoved(number, entry, counter);
+    counted.onChanged(entry);
   }
 
   /** Whether a row's record in a page of the log is the one that keeps a recent row durable. */
@@ -270,6 +274,7 @@ final class StoredShard {
       }
     }
     recent.clear();
+    counted.clear();
     causalContext = CausalContext.of(kept);
     retired = new Dots();
     return saveSeen(Bytes.EMPTY);

@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.chat;
 
 import static dev.troupe.tidewire.chat.Person.PATIENCE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -11,6 +12,7 @@ import dev.troupe.tidewire.chat.erasure.ErasureSteps;
 import dev.troupe.topics.EntityTopic;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.History;
+import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +38,7 @@ class ErasureCostsTest {
   private final AtomicInteger pages = new AtomicInteger();
   private final Chat chat =
       new Chat(
-          countingReads(StagedRecords.changingCommits(node, counted(commits))),
+          countingReads(StagedRecords.changingCommits(node, slowed(counted(commits)))),
           RestartLimit.DEFAULT,
           Duration.ofHours(1),
           new Hooks() {});
@@ -48,7 +50,6 @@ class ErasureCostsTest {
 
   /** Each commit has the user's whole record. */
   @Test
-  @KnownBug("L2616")
   void aUserLeavesManyRoomsInFewCommits() {
     StagedRecords.fill(chat, "ada", ROOMS);
     commits.set(0);
@@ -69,21 +70,56 @@ class ErasureCostsTest {
   }
 
   @Test
-  @KnownBug("L2616")
   void historyLeapsOverWhatWasErased() {
     post("hall", "bob");
-    for (int batch = 0; batch < 4 * History.MAX_MESSAGES / 100; batch++) {
-      IntStream.range(0, 100)
-          .mapToObj(_ -> publish("hall", "ada"))
-          .toList()
-          .forEach(CompletableFuture::join);
-    }
+    fill("hall", "ada");
     erase(new Erasure.OfAuthor("hall", "ada"));
     pages.set(0);
 
-    var _ = chat.history("hall", null, 10, null).join().messages().getFirst();
+    assertThat(authorsIn("hall")).containsExactly("bob");
 
     assertThat(pages).hasValueLessThan(3);
+  }
+
+  @Test
+  void itLeapsOverNoPostAndLearnsWhatNoErasureHasNoted() {
+    post("hall", "bob");
+    fill("hall", "ada");
+    post("hall", "eve");
+    fill("hall", "ada");
+    erase(new Erasure.OfAuthor("hall", "ada"));
+    History<Post> newest = chat.history("hall", null, 10, null).join();
+    Position ofEve = newest.messages().getFirst().position();
+    assertThat(newest.messages()).map(it -> it.message().author()).containsExactly("eve");
+    assertThat(chat.history("hall", ofEve, 10, null).join().messages())
+        .map(it -> it.message().author())
+        .containsExactly("bob");
+
+    chat.parts().bareStretchesOf("hall").dropAll().join();
+
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(
+            () -> {
+              pages.set(0);
+              assertThat(authorsIn("hall")).containsExactly("eve");
+              assertThat(pages).hasValueLessThan(3);
+            });
+  }
+
+  private List<String> authorsIn(String room) {
+    return chat.history(room, null, 10, null).join().messages().stream()
+        .map(it -> it.message().author())
+        .toList();
+  }
+
+  private void fill(String room, String author) {
+    for (int batch = 0; batch < 4 * History.MAX_MESSAGES / 100; batch++) {
+      IntStream.range(0, 100)
+          .mapToObj(_ -> publish(room, author))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
   }
 
   private void erase(Erasure what) {
@@ -114,6 +150,13 @@ class ErasureCostsTest {
         real,
         "durableTopics",
         kind -> Detour.of(EntityTopics.class, kind.call(), "get", ofATopic));
+  }
+
+  /** So what is sent together shares a commit, however its threads are scheduled. */
+  private static Detour.Change slowed(Detour.Change commit) {
+    return real ->
+        ((CompletableFuture<?>) commit.apply(real))
+            .thenApplyAsync(it -> it, CompletableFuture.delayedExecutor(500, MILLISECONDS));
   }
 
   private static Detour.Change counted(AtomicInteger count) {

@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.chat.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Gatherers.windowFixed;
 
 import dev.troupe.tidewire.chat.ChatTiming;
 import dev.troupe.tidewire.chat.Erasure;
@@ -10,6 +11,7 @@ import dev.troupe.tidewire.chat.member.Enrolment;
 import dev.troupe.tidewire.chat.member.MemberLists;
 import dev.troupe.tidewire.chat.room.Room;
 import dev.troupe.tidewire.chat.room.Turn;
+import dev.troupe.tidewire.chat.session.BareStretches.Stretch;
 import dev.troupe.tidewire.chat.session.ChatParts;
 import dev.troupe.tidewire.stays.Effect;
 import dev.troupe.tidewire.stays.Intent;
@@ -62,6 +64,11 @@ public final class ErasureSteps {
   /** Of all this node's erasures together, so that they leave the disks to posts. */
   private static final int STEPS_AT_ONCE = 16;
 
+  /** The clerk commits a user's removals together. So many take the place of one step. */
+  private static final int REMOVALS_A_STEP = 32;
+
+  private static final int REMOVALS_AT_ONCE = 4 * REMOVALS_A_STEP;
+
   private interface Work {
     void run() throws Exception;
   }
@@ -88,7 +95,7 @@ public final class ErasureSteps {
     return start(
         () -> {
           switch (what) {
-            case Erasure.OfPosts(var room) -> inTurn(mandate, room, Room.Erase::new);
+            case Erasure.OfPosts(var room) -> erasePosts(mandate, room);
             case Erasure.OfAuthor(var room, var author) -> deleteAll(mandate, room, author);
             case Erasure.OfRoom(var room) -> eraseRoom(mandate, room);
             case Erasure.OfUser(var user) -> eraseUser(mandate, user);
@@ -103,8 +110,13 @@ public final class ErasureSteps {
     Thread.sleep(ChatTiming.TO_DRAIN);
     removeMembers(mandate, room, removed);
     submit(mandate, room, ticket -> new Room.DropUnchecked(null, ticket));
-    inTurn(mandate, room, Room.Erase::new);
+    erasePosts(mandate, room);
     inTurn(mandate, room, (turn, ticket) -> new Room.Keep(TopicLimits.NONE, turn, ticket));
+  }
+
+  private void erasePosts(Mandate mandate, String room) throws Exception {
+    inTurn(mandate, room, Room.Erase::new);
+    chat.bareStretchesOf(room).dropAll().get();
   }
 
   private void eraseUser(Mandate mandate, String user) throws Exception {
@@ -138,7 +150,9 @@ public final class ErasureSteps {
 
   private Set<String> removeFromAll(Mandate mandate, String user) throws Exception {
     Set<String> rooms = read(() -> chat.memberships().read(user)).open().keySet();
-    forEach(rooms, room -> removeMember(mandate, user, room));
+    for (List<String> some : rooms.stream().gather(windowFixed(REMOVALS_AT_ONCE)).toList()) {
+      removeMember(mandate, user, some);
+    }
     return rooms;
   }
 
@@ -169,7 +183,7 @@ public final class ErasureSteps {
         shard -> {
           for (String room : read(() -> chat.rooms().ids(shard))) {
             scan(
-                room,
+                room, 0,
                 post -> {
                   if (roomsOfAuthor.get(post.message().author()) instanceof Set<String> rooms) {
                     rooms.add(room);
@@ -186,8 +200,9 @@ public final class ErasureSteps {
         : CompletableFuture.failedFuture(new TimeoutException("The logs are not in use yet"));
   }
 
-  private void scan(String room, Task<Event.Published<Post>> task) throws Exception {
-    long after = 0;
+  /** Returns the offset up to which it has got. */
+  private long scan(String room, long start, Task<Event.Published<Post>> task) throws Exception {
+    long after = start;
     for (boolean more = true; more; ) {
       long from = after;
       ScanPage<Post> page = read(() -> chat.rooms().get(room).scan(from, PAGE_BYTES));
@@ -197,22 +212,52 @@ public final class ErasureSteps {
       }
       more = page.more();
     }
+    return after;
   }
 
   /** An edit has its post's author, and may outlast that post. */
   private void deleteAll(Mandate mandate, String room, String author) throws Exception {
     var found = new ArrayList<Long>();
-    scan(
-        room,
+    var bare = new ArrayList<Stretch>();
+    long end = scan(
+        room, 0,
         post -> {
-          if (author.equals(post.message().author())) {
+          boolean isTheirs = author.equals(post.message().author());
+          if (isTheirs) {
             found.add(post.position().offset());
+          }
+          if (isTheirs || post.isNotice()) {
+            extend(bare, Stretch.of(post.position()));
           }
           if (found.size() == Reviser.MAX_WITHDRAWN) {
             delete(mandate, room, found);
           }
         });
     delete(mandate, room, found);
+    if (!bare.isEmpty() && bare.getLast().isLong()) { // Its own last notices may follow.
+      scan(room, end, post -> {
+        if (post.isNotice()) {
+          extend(bare, Stretch.of(post.position()));
+        }
+      });
+    }
+    for (Stretch stretch : bare) {
+      if (stretch.isLong()) {
+        chat.bareStretchesOf(room).note(stretch).get();
+      }
+    }
+  }
+
+  /** It keeps only the long ones, and the last. */
+  private static void extend(List<Stretch> all, Stretch place) {
+    if (!all.isEmpty() && all.getLast().touches(place)) {
+      all.add(all.removeLast().with(place));
+      return;
+    }
+    if (!all.isEmpty() && !all.getLast().isLong()) {
+      all.removeLast();
+    }
+    all.add(place);
   }
 
   private void delete(Mandate mandate, String room, List<Long> numbers) throws Exception {
@@ -236,7 +281,7 @@ public final class ErasureSteps {
                       .thenCompose(it -> unlessStuck(it, removed)));
       forEach(
           page.first().stream().filter(removed::add).toList(),
-          it -> removeMember(mandate, it, room));
+          it -> removeMember(mandate, it, List.of(room)));
       if (page.isComplete()) {
         more = page.hasMore();
         after = more ? page.first().getLast() : null;
@@ -244,18 +289,34 @@ public final class ErasureSteps {
     }
   }
 
-  private void removeMember(Mandate mandate, String user, String room) throws Exception {
+  /** Each read and each commit has the user's whole record, so many removals share them. */
+  private void removeMember(Mandate mandate, String user, List<String> rooms) throws Exception {
+    Set<String> left = ConcurrentHashMap.newKeySet();
+    left.addAll(rooms);
     destroy(
         mandate,
-        () -> chat.memberships().read(user),
-        stays ->
-            chat.enrolments()
-                .change(
-                    user,
-                    room,
-                    Enrolment.Kind.LEAVE,
-                    new Enrolment.Sender.Conditional(stays.asBase()),
-                    TO_REMOVE));
+        Math.ceilDiv(rooms.size(), REMOVALS_A_STEP),
+        () -> openAll(left).thenCompose(_ -> chat.memberships().read(user)),
+        stays -> {
+          var sender = new Enrolment.Sender.Conditional(stays.asBase());
+          return CompletableFuture.allOf(
+              List.copyOf(left).stream()
+                  .map(
+                      room ->
+                          chat.enrolments()
+                              .change(user, room, Enrolment.Kind.LEAVE, sender, TO_REMOVE)
+                              .thenRun(() -> left.remove(room)))
+                  .toArray(CompletableFuture[]::new));
+        });
+  }
+
+  /** Each removal needs its room's end, and they share a commit only if they come together. */
+  private CompletableFuture<?> openAll(Set<String> rooms) {
+    return rooms.size() == 1
+        ? completedFuture(rooms)
+        : CompletableFuture.allOf(
+                rooms.stream().map(chat.enrolments()::findEnd).toArray(CompletableFuture[]::new))
+            .exceptionally(_ -> null);
   }
 
   /** An incomplete list may lack members, and may still have those that were just removed. */
@@ -292,14 +353,21 @@ public final class ErasureSteps {
   }
 
   private <T> T read(Supplier<CompletableFuture<T>> step) throws Exception {
-    return retried(() -> step.get().get());
+    return retried(1, () -> step.get().get());
+  }
+
+  private <T> void destroy(
+      Mandate mandate, Supplier<CompletableFuture<T>> find, Function<T, CompletableFuture<?>> step)
+      throws Exception {
+    destroy(mandate, 1, find, step);
   }
 
   /** Every step that changes something goes through this. */
   private <T> void destroy(
-      Mandate mandate, Supplier<CompletableFuture<T>> find, Function<T, CompletableFuture<?>> step)
+      Mandate mandate, int weight, Supplier<CompletableFuture<T>> find, Function<T, CompletableFuture<?>> step)
       throws Exception {
     retried(
+        weight,
         () -> {
           T found = find.get().get();
           mandate.confirm();
@@ -307,9 +375,9 @@ public final class ErasureSteps {
         });
   }
 
-  private <T> T retried(Callable<T> step) throws Exception {
+  private <T> T retried(int weight, Callable<T> step) throws Exception {
     for (long left = PATIENCE.toNanos(); ; ) {
-      places.acquire();
+      places.acquire(weight);
       long began = chat.nanoTime();
       Throwable cause;
       try {
@@ -317,7 +385,7 @@ public final class ErasureSteps {
       } catch (ExecutionException failure) {
         cause = failure.getCause();
       } finally {
-        places.release();
+        places.release(weight);
       }
       Thread.sleep(BETWEEN_TRIES);
       left -= chat.nanoTime() - began;

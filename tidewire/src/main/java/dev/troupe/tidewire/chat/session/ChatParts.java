@@ -64,8 +64,12 @@ public record ChatParts(
   /** A page of a room's earlier posts as they now stand. */
   public CompletableFuture<History<Post>> history(
       String room, @Nullable Position before, int count, @Nullable Position joinedAt) {
-    return Scrollback.standing(
-        (until, events) -> events(room, until, events, joinedAt), before, count);
+    PostSearch.Pages pages = (until, events) -> events(room, until, events, joinedAt);
+    return new PostSearch(pages, bareStretchesOf(room), count).before(before);
+  }
+
+  public BareStretches bareStretchesOf(String room) {
+    return new BareStretches(node.state(), room);
   }
 
   /** The same with the notices. */

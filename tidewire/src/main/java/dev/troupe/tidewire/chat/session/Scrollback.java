@@ -57,35 +57,6 @@ public final class Scrollback {
         : CompletableFuture.failedFuture(failure);
   }
 
-  /** Gives a page with so many posts and notices. */
-  public interface Pages {
-    CompletableFuture<History<Post>> before(@Nullable Position position, int count);
-  }
-
-  /** A page without its notices. It has a post unless it is the last, or no client could go on. */
-  public static CompletableFuture<History<Post>> standing(
-      Pages pages, @Nullable Position before, int count) {
-    return pages.before(before, count).thenCompose(page -> standing(pages, page, count, false));
-  }
-
-  private static CompletableFuture<History<Post>> standing(
-      Pages pages, History<Post> page, int count, boolean hasPassedALoss) {
-    var posts = page.messages().stream().filter(it -> !it.isNotice()).toList();
-    boolean isLost = hasPassedALoss || page.lost();
-    if (posts.isEmpty() && page.more()) {
-      return pages
-          .before(page.messages().getFirst().position(), History.MAX_MESSAGES)
-          .thenCompose(earlier -> standing(pages, earlier, count, isLost));
-    }
-    int first = Math.max(0, posts.size() - count);
-    return CompletableFuture.completedFuture(
-        new History<>(
-            posts.subList(first, posts.size()),
-            page.more() || first > 0,
-            isLost,
-            page.expired() && first == 0));
-  }
-
   void add(Request.History request) throws Exception {
     if (waiting.size() >= MOST_WAITING) {
       client.onNotice(new Refused(request.tag(), Refusal.OVERLOADED));

@@ -1,5 +1,5 @@
 // D2031. One room gets POSTS keyed posts that bring a position. Then new posts with a key and no position are made, as in the manual's `curl`.
-// The control has four times the heap.
+// So are retries of the first ones. The control has four times the heap.
 import * as r from "../rig/light.mjs";
 import {troubleIn} from "../rig/bystanders.mjs";
 const {knob, log, now, range, sleep} = r;
@@ -21,8 +21,10 @@ for (let k = 0; k < knob("TRIES", 20); k++, await sleep(1000)) {
   answers.push({api: byApi.status, socket: bySocket.reason ?? bySocket.type});
   if (k % 4 === 0) log(byApi, bySocket, now() - began);
 }
+let twice = 0;
+for (let k = 0; k < POSTS; k += 997) twice += (await bot.insist({type: "post", room: "builds", text: "ok", key: "k" + k})).repeat ? 0 : 1;
 const withPosition = await bot.insist({type: "post", room: "builds", text: "new", key: "last", after: bot.rooms.get("builds").position});
 all.forEach(i => log(troubleIn(i, /ERROR|OutOfMemory|keys of topic/)));
 if (r.exits.length) r.cannot("a node has exited");
 const refused = answers.slice(-5).every(it => it.api !== 200 && it.socket !== "accepted");
-r.verdict(refused, {last: answers.at(-1), withAPosition: withPosition.type});
+r.verdict(refused || twice, {retriesNotRecognised: twice, last: answers.at(-1), withAPosition: withPosition.type});
