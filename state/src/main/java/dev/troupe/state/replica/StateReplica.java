@@ -181,7 +181,12 @@ public final class StateReplica {
         query.purpose() == Query.Purpose.COUNT
             ? rows.count(shard, query.key(), query.scope(), query.from(), query.limit())
             : rows.within(
-                shard, query.key(), query.scope(), query.from(), query.limit(), query.needsValues());
+                shard,
+                query.key(),
+                query.scope(),
+                query.from(),
+                query.limit(),
+                query.needsValues());
     CausalContext causalContext = store.causalContext(shard);
     return new QueryAnswer(
         query.id(),

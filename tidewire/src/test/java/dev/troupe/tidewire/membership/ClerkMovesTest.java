@@ -105,7 +105,10 @@ class ClerkMovesTest {
       Pid<ClerkMoves.HowLong> timer =
           node.cluster().launch(node.id().name(), ClerkMoves.TIMER, true, PATIENCE).join();
 
-      timer.<Long>ask(reply -> new ClerkMoves.HowLong("ada", reply), PATIENCE).exceptionally(_ -> 0L).join();
+      timer
+          .<Long>ask(reply -> new ClerkMoves.HowLong("ada", reply), PATIENCE)
+          .exceptionally(_ -> 0L)
+          .join();
 
       assertThat(node.whenDown(timer)).succeedsWithin(PATIENCE);
     }

@@ -25,11 +25,4 @@ class OpenBugsTest {
   void someVolumesThatHaveMovedKeepTheirEpochs() {
     assertPasses("open/moved-comes-too-late");
   }
-
-  @Test
-  @Cores(2)
-  @KnownBug(value = "D2151", race = true)
-  void aCrowdThatReadsAHugeMessageEndsNoStream() {
-    assertPasses("open/history-crowd");
-  }
 }

@@ -183,7 +183,8 @@ public final class ErasureSteps {
         shard -> {
           for (String room : read(() -> chat.rooms().ids(shard))) {
             scan(
-                room, 0,
+                room,
+                0,
                 post -> {
                   if (roomsOfAuthor.get(post.message().author()) instanceof Set<String> rooms) {
                     rooms.add(room);
@@ -219,27 +220,32 @@ public final class ErasureSteps {
   private void deleteAll(Mandate mandate, String room, String author) throws Exception {
     var found = new ArrayList<Long>();
     var bare = new ArrayList<Stretch>();
-    long end = scan(
-        room, 0,
-        post -> {
-          boolean isTheirs = author.equals(post.message().author());
-          if (isTheirs) {
-            found.add(post.position().offset());
-          }
-          if (isTheirs || post.isNotice()) {
-            extend(bare, Stretch.of(post.position()));
-          }
-          if (found.size() == Reviser.MAX_WITHDRAWN) {
-            delete(mandate, room, found);
-          }
-        });
+    long end =
+        scan(
+            room,
+            0,
+            post -> {
+              boolean isTheirs = author.equals(post.message().author());
+              if (isTheirs) {
+                found.add(post.position().offset());
+              }
+              if (isTheirs || post.isNotice()) {
+                extend(bare, Stretch.of(post.position()));
+              }
+              if (found.size() == Reviser.MAX_WITHDRAWN) {
+                delete(mandate, room, found);
+              }
+            });
     delete(mandate, room, found);
     if (!bare.isEmpty() && bare.getLast().isLong()) { // Its own last notices may follow.
-      scan(room, end, post -> {
-        if (post.isNotice()) {
-          extend(bare, Stretch.of(post.position()));
-        }
-      });
+      scan(
+          room,
+          end,
+          post -> {
+            if (post.isNotice()) {
+              extend(bare, Stretch.of(post.position()));
+            }
+          });
     }
     for (Stretch stretch : bare) {
       if (stretch.isLong()) {
@@ -364,7 +370,10 @@ public final class ErasureSteps {
 
   /** Every step that changes something goes through this. */
   private <T> void destroy(
-      Mandate mandate, int weight, Supplier<CompletableFuture<T>> find, Function<T, CompletableFuture<?>> step)
+      Mandate mandate,
+      int weight,
+      Supplier<CompletableFuture<T>> find,
+      Function<T, CompletableFuture<?>> step)
       throws Exception {
     retried(
         weight,

@@ -66,9 +66,13 @@ public record BareStretches(State state, String room) {
   public CompletableFuture<?> note(Stretch stretch) {
     return all()
         .add(stretch)
-        
         .thenCompose(
-            _ -> drop(it -> !it.equals(stretch) && it.touches(stretch) && stretch.with(it).equals(stretch)))
+            _ ->
+                drop(
+                    it ->
+                        !it.equals(stretch)
+                            && it.touches(stretch)
+                            && stretch.with(it).equals(stretch)))
         .exceptionally(_ -> null);
   }
 
