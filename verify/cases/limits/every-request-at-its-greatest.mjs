@@ -56,8 +56,17 @@ const requests = {
   "read": socket(() => { const i = ++serial % 200; return {type: "read", room: small(i), position: positions[i]}; }, {...ofTheBot, open: 100}),
   "join and leave": socket((i, c) => ({type: (c.isIn = !c.isIn) ? "join" : "leave", room: "extra"}), ofTheBot),
   "close the bot's": {callers: 1, send: async () => (await r.api(2, "DELETE", "/users/bot/connections")).status === 204},
-  "history": socket(() => ({type: "history", room: "hall", limit: 200}), {open: 64}),
+  "history": socket(() => ({type: "history", room: "hall", limit: 200}), {open: 4}),
   "members": socket(() => ({type: "members", room: "hall", limit: 1000, after: user(++serial % 100)}), {open: 64}),
+  "first members": socket(() => ({type: "members", room: "hall", limit: 1000}), {open: 16}),
+  "everybody's conversations": socket(() => ({type: "conversations", limit: 100}), {open: 2}),
+  "pages that nobody reads": {callers: CALLERS, async send(i) {
+    const c = await connection(user(i), i);
+    c.socket.pause();
+    for (const _ of range(4)) { c.send({type: "members", room: "hall", limit: 1000, id: 0}); await sleep(1000); }
+    c.close(); c.open = false;
+    return true;
+  }},
   "reads": socket(() => ({type: "reads", room: "club"}), {open: 2, callers: Math.min(CALLERS, 99)}),
   "post": socket(i => ({type: "post", room: "own" + i, ...fat()}), {open: 4, pause: 500}),
   "post to all": socket(() => ({type: "post", room: "hall", ...fat()}), {pause: 500}),

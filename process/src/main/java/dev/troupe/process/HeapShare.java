@@ -12,7 +12,10 @@ public enum HeapShare {
   /** All mailboxes. */
   MAILBOXES(1 / 4.0, 1),
 
-  /** What topics have read from disk and not yet passed on. It follows the mailboxes' budget. */
+  /**
+   * What has been read from disk and not yet passed on. For topics it follows the mailboxes'
+   * budget.
+   */
   PAGES(1 / 16.0, 1),
 
   /** What the streams to other nodes have yet to send. */

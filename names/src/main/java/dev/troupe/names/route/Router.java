@@ -1,6 +1,7 @@
 package dev.troupe.names.route;
 
 import dev.troupe.names.wire.Keys;
+import dev.troupe.process.HeapShare;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /** All of one node's routes. Thread-safe. */
 public final class Router implements Porter {
   private static final Logger LOG = LoggerFactory.getLogger(Router.class);
-  private static final long MOST_WAITING_BYTES = 256 << 20;
+  private static final long MOST_WAITING_BYTES = Math.min(256 << 20, HeapShare.MAILBOXES.bytes());
 
   final HostingEngine engine;
   final NameResolver resolver;

@@ -6,6 +6,7 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.cluster.codec.OmittedFields;
 import dev.troupe.process.Bytes;
+import dev.troupe.process.HeapShare;
 import dev.troupe.process.message.Scalar;
 import dev.troupe.process.message.Shape;
 import dev.troupe.state.Kind;
@@ -44,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Spellings {
   /** The indexes that were used longest ago are dropped beyond this. */
-  private static final long MAX_KEPT_BYTES = 64 << 20;
+  private static final long MAX_KEPT_BYTES = Math.min(64 << 20, HeapShare.SUBSCRIPTIONS.bytes());
 
   /** The places that lie so many segments below a stem. */
   record Level(MirrorSubject stem, int depth) {

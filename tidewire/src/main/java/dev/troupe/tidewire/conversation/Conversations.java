@@ -27,6 +27,9 @@ public final class Conversations<E> {
   /** Even at six bytes of JSON for each, a page takes under half of what may wait for a client. */
   private static final int ENOUGH_CHARACTERS = 48 << 10;
 
+  /** This leaves most of a node's share of the disks to posts. */
+  static final int MOST_READS = 4096;
+
   /** Heads are read a shard at a time. */
   private static final int MOST_READS_OF_HEADS = 512;
 
@@ -43,7 +46,7 @@ public final class Conversations<E> {
   private final TopicKind<E> rooms;
   private final ReadMarks marks;
   private final ToIntFunction<E> length;
-  private final ListBudget reads = new ListBudget();
+  private final ListBudget reads = new ListBudget(MOST_READS);
 
   /** The rooms must be durable, and {@code length} gives the characters of a post. */
   public Conversations(TopicKind<E> rooms, ReadMarks marks, ToIntFunction<E> length) {
@@ -64,12 +67,13 @@ public final class Conversations<E> {
         1
             + Math.min(stays.size(), MOST_READS_OF_HEADS)
             + READS_OF_A_SUMMARY * Math.min(stays.size(), limit);
-    if (!reads.tryTake(user, cost)) {
-      return CompletableFuture.failedFuture(
-          new RejectedExecutionException("Too many lists are being made"));
-    }
-    return CompletableFuture.completedFuture(stays.keySet())
-        .thenCompose(rooms::latestTimes)
+    return reads.read(user, cost, () -> read(user, stays, after, limit));
+  }
+
+  private CompletableFuture<Page<E>> read(
+      String user, Map<String, Stay> stays, @Nullable Place after, int limit) {
+    return rooms
+        .latestTimes(stays.keySet())
         .thenCombine(
             marks.of(user),
             (times, read) -> {
@@ -81,8 +85,7 @@ public final class Conversations<E> {
                       .toList();
               return fill(rest, limit, stays, read);
             })
-        .thenCompose(page -> page)
-        .whenComplete((_, _) -> reads.giveBack(user, cost));
+        .thenCompose(page -> page);
   }
 
   private CompletableFuture<Page<E>> fill(

@@ -2,32 +2,47 @@ package dev.troupe.tidewire.conversation;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
 
 /**
- * Bounds the reads that a node has open for lists of conversations. Those who take most are refused
- * first: a user who has a list open already, and then large lists. Thread-safe.
+ * Bounds what a node's open reads of one kind of list cost together. Those who take most are
+ * refused first: a user who has a list open already, and then large lists. Thread-safe.
  */
-final class ListBudget {
-  /** This leaves most of a node's share of the disks to posts. */
-  private static final int MOST_READS = 4096;
-
-  private static final int LARGE = MOST_READS / 16;
-
+public final class ListBudget {
+  private final int most;
   private final Map<String, Integer> byUser = new HashMap<>();
   private int taken;
 
-  synchronized boolean tryTake(String user, int reads) {
-    int quarters = byUser.containsKey(user) ? 2 : reads > LARGE ? 3 : 4;
-    if (taken + reads > MOST_READS / 4 * quarters) {
+  /** In any unit of cost. */
+  public ListBudget(int most) {
+    this.most = most;
+  }
+
+  /** Makes a read, or fails with a {@link RejectedExecutionException}. */
+  public <T> CompletableFuture<T> read(String user, int cost, Supplier<CompletableFuture<T>> read) {
+    if (!tryTake(user, cost)) {
+      return CompletableFuture.failedFuture(
+          new RejectedExecutionException("Too many lists are being made"));
+    }
+    return CompletableFuture.completedFuture(read)
+        .thenCompose(Supplier::get)
+        .whenComplete((_, _) -> giveBack(user, cost));
+  }
+
+  synchronized boolean tryTake(String user, int cost) {
+    int quarters = byUser.containsKey(user) ? 2 : cost > most / 16 ? 3 : 4;
+    if (taken + cost > most / 4 * quarters) {
       return false;
     }
-    taken += reads;
-    byUser.merge(user, reads, Integer::sum);
+    taken += cost;
+    byUser.merge(user, cost, Integer::sum);
     return true;
   }
 
-  synchronized void giveBack(String user, int reads) {
-    taken -= reads;
-    byUser.computeIfPresent(user, (_, held) -> held == reads ? null : held - reads);
+  synchronized void giveBack(String user, int cost) {
+    taken -= cost;
+    byUser.computeIfPresent(user, (_, held) -> held == cost ? null : held - cost);
   }
 }

@@ -101,8 +101,21 @@ final class SocketClient implements Client {
         started.send(new MarkReviews.Dropped());
       }
       return;
+    } else if (notice instanceof Notice.Answer answer
+        && isAPage(answer)
+        && outbox.isNodeOverfull()) {
+      onNotice(new Notice.Refused(answer.tag(), Notice.Refusal.OVERLOADED));
+      return;
     }
     outbox.send(Outbound.notice(notice, user, service.node().id().name(), service.chat()));
+  }
+
+  /** These may be long, and their requests have no effect. */
+  private static boolean isAPage(Notice.Answer answer) {
+    return answer instanceof Notice.History
+        || answer instanceof Notice.Members
+        || answer instanceof Notice.Conversations
+        || answer instanceof Notice.Reads;
   }
 
   private boolean isPassing(Notice notice) {

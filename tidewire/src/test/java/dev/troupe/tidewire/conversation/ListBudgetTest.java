@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class ListBudgetTest {
   private static final int LARGEST = 813;
 
-  private final ListBudget budget = new ListBudget();
+  private final ListBudget budget = new ListBudget(Conversations.MOST_READS);
 
   @Test
   void oneUserLeavesRoomForAnotherOfAnySize() {

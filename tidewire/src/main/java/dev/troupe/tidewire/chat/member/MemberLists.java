@@ -1,16 +1,19 @@
 package dev.troupe.tidewire.chat.member;
 
+import dev.troupe.process.HeapShare;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.SharedSet;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Notice;
+import dev.troupe.tidewire.conversation.ListBudget;
 import dev.troupe.tidewire.membership.Memberships;
 import dev.troupe.tidewire.membership.SharedReads;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +31,24 @@ public final class MemberLists {
       this(first, total, isComplete, total > first.size());
     }
 
+    Members upTo(int limit) {
+      return limit >= first.size()
+          ? this
+          : new Members(List.copyOf(first.subList(0, limit)), total, isComplete);
+    }
+
     public Notice.Members toNotice(long tag) {
       return new Notice.Members(tag, first, total, isComplete, hasMore);
     }
   }
 
+  /** The most that a name takes on its way from a home, as a row and as a text. */
+  private static final int BYTES_OF_A_NAME = 768;
+
   final Memberships memberships;
+  private final ListBudget laterPages =
+      new ListBudget(
+          Math.clamp(HeapShare.PAGES.bytes() / BYTES_OF_A_NAME, 4 * Chat.MAX_LISTED, 1 << 20));
   private final CompletableFuture<Void> backfilled = new CompletableFuture<>();
   private final SharedReads<Members> lists = new SharedReads<>(this::read);
   private volatile Set<NodeId> rebuiltWithout = Set.of();
@@ -60,15 +75,27 @@ public final class MemberLists {
     return lists.of(room);
   }
 
-  /** Once the homes have agreed, any of them has each change that was done before. */
+  /** A page for the deployment, whose callers count as one. */
   public CompletableFuture<Members> page(String room, @Nullable String after, int limit) {
-    if (after == null && limit >= Chat.MAX_LISTED) {
-      return list(room);
+    return page("", room, after, limit);
+  }
+
+  /**
+   * Once the homes have agreed, any of them has each change that was done before.
+   *
+   * @return fails with {@link RejectedExecutionException} while the node reads too many later pages
+   */
+  public CompletableFuture<Members> page(
+      String asker, String room, @Nullable String after, int limit) {
+    if (after == null) {
+      return list(room).thenApply(all -> all.upTo(limit));
     }
     return list(room)
         .thenCompose(
             all ->
-                (after == null ? of(room).page(limit) : of(room).page(after, limit))
+                laterPages
+                    .read(
+                        asker, 1 + Math.min(limit, all.total()), () -> of(room).page(after, limit))
                     .thenApply(
                         it -> new Members(it.items(), all.total(), all.isComplete(), it.more())));
   }

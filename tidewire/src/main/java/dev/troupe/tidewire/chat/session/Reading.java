@@ -30,8 +30,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -345,22 +345,25 @@ final class Reading {
     return admits;
   }
 
-  private <T> void answer(long tag, CompletableFuture<T> read, Function<T, Answer> toAnswer) {
+  private void answer(long tag, CompletableFuture<Answer> read, UnaryOperator<Answer> ifStillOwed) {
     openLists++;
     self.onComplete(
-        read,
-        found -> {
+        read.thenApply(chat.waitingPages()::add),
+        number -> {
           openLists--;
-          client.onNotice(toAnswer.apply(found));
+          client.onNotice(ifStillOwed.apply(chat.waitingPages().take(number, tag)));
         },
         failure -> {
           openLists--;
-          Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
           client.onNotice(
-              cause instanceof RejectedExecutionException
-                  ? tooManyLists(tag)
-                  : new Refused(tag, Refusal.UNAVAILABLE));
+              isOverload(failure) ? tooManyLists(tag) : new Refused(tag, Refusal.UNAVAILABLE));
         });
+  }
+
+  /** Whether a read has failed since the node makes too many. */
+  static boolean isOverload(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof RejectedExecutionException;
   }
 
   private static Refused tooManyLists(long tag) {

@@ -74,11 +74,8 @@ public final class Scrollback {
           number ->
               answer(
                   () -> {
-                    Notice.History page = chat.waitingPages().take(number);
-                    if (!since.equals(joinedAt.apply(request.room()))) {
-                      return unavailable;
-                    }
-                    return page != null ? page : new Refused(request.tag(), Refusal.OVERLOADED);
+                    Notice.Answer page = chat.waitingPages().take(number, request.tag());
+                    return since.equals(joinedAt.apply(request.room())) ? page : unavailable;
                   }),
           _ -> answer(() -> unavailable));
     } else {

@@ -559,15 +559,21 @@ public final class Session extends Trust
         allowed -> {
           if (allowed) {
             self.onComplete(
-                chat.memberLists().page(room, request.after(), request.limit()),
-                found -> {
+                chat.memberLists()
+                    .page(client.user(), room, request.after(), request.limit())
+                    .thenApply(found -> chat.waitingPages().add(found.toNotice(tag))),
+                number -> {
+                  Notice.Answer page = chat.waitingPages().take(number, tag);
                   if (isMember && !isMember(room)) { // It was allowed as a member.
                     refuse(tag, Refusal.UNAVAILABLE);
                   } else {
-                    client.onNotice(found.toNotice(tag));
+                    client.onNotice(page);
                   }
                 },
-                unavailable);
+                failure ->
+                    refuse(
+                        tag,
+                        Reading.isOverload(failure) ? Refusal.OVERLOADED : Refusal.UNAVAILABLE));
           } else if (isMember) {
             refuse(tag, Refusal.FORBIDDEN);
           } else {
