@@ -21,6 +21,7 @@ and the code that lost is in [experiments/](../experiments/README.md). [Bugs](bu
 - [Priorities in a recovery](priorities-in-a-recovery.md): the compiler, the thread that keeps a node in, and flags that did not pay.
 - [Workers serve the sockets](workers-serve-the-sockets.md): event loops that belong to no thread, against NATS, Pekko and Erlang.
 - [Bounding mailboxes](bounding-mailboxes.md): why the receiver dies, and not the message.
+- [Every request at its greatest](requests-at-their-greatest.md): what each can cost, and what bounds it.
 - [Supervising many children](supervising-many-children.md): why there are two types of supervisor.
 - [Counting a lost node once](counting-a-lost-node-once.md): how a supervisor tells many deaths of one cause from a loop.
 - [Traces and timers](traces-and-timers.md): a wrapper that exists only within a trace, and copying Kotlin's collections.

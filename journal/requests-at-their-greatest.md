@@ -68,4 +68,4 @@ A node runs 64 requests at once, and 16 for other nodes. A body may have 16 MiB,
 
 ## The test
 
-RESULTS
+`verify/cases/run . limits/every-request-at-its-greatest` sends each request of the first three tables from up to 800 callers to one of three nodes. It found [W3091](bugs/W3091-pages-of-members-end-a-node.md).

@@ -874,6 +874,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [D2615](D2615-keys-cannot-be-revoked.md). A leaked key cannot be revoked, and two ports have no TLS
 - [L2616](L2616-costs-that-outgrow-their-job.md). Some requests cost far more than their answers (*open*)
 - [W3090](W3090-a-timer-of-reads-never-ends.md). The process that times a read never ends
+- [W3091](W3091-pages-of-members-end-a-node.md). Pages of members, or an operator's reads, run a node out of memory
 - [L2617](L2617-remainders-of-earlier-fixes.md). Small remainders of earlier fixes
 - [D2618](D2618-an-edit-shows-expired-posts-again.md). An edit shows posts again that were beyond their room's size
 - [D2619](D2619-a-loss-after-a-restore-goes-unrecorded.md). In a cluster that was once restored, lost posts can go unrecorded

@@ -75,6 +75,7 @@ public final class Commands implements AutoCloseable {
   private final ProcessCensus census;
   private final StoredCommands stored;
   private final AdminRelay relay;
+  private final ValueReads valueReads = new ValueReads(Runtime.getRuntime().maxMemory());
   private final Threads threads = new Threads(MOST_AT_ONCE, "troupe-admin-relay");
 
   /**
@@ -112,7 +113,7 @@ public final class Commands implements AutoCloseable {
             .or(() -> request.optional("node"))
             .orElse(subject.name());
     if (node.equals(subject.name())) {
-      return AdminReply.json(answer(request));
+      return reply(request);
     }
     Member member =
         ClusterSurvey.nodesKnownTo(subject).stream()
@@ -130,11 +131,16 @@ public final class Commands implements AutoCloseable {
     try {
       threads
           .of(request.command())
-          .execute(() -> then.accept(AdminReply.attempt(() -> AdminReply.json(answer(request)))));
+          .execute(() -> then.accept(AdminReply.attempt(() -> reply(request))));
     } catch (RejectedExecutionException _) {
       then.accept(
           AdminReply.error(503, subject.name() + " is busy with other requests. Try again"));
     }
+  }
+
+  private AdminReply reply(AdminRequest request) {
+    Supplier<AdminReply> work = () -> AdminReply.json(answer(request));
+    return ValueReads.COMMANDS.contains(request.command()) ? valueReads.inTurn(work) : work.get();
   }
 
   private Object answer(AdminRequest request) {
