@@ -6,7 +6,7 @@
 
 **Cause.** Only a floor ended a loss, and a floor rises only over blocks. The same review found that a deleted log could leave its note of damage behind.
 
-**Fix.** A loss is noted with the time of the block above it, and readers to whom that time is too old are told `expired`. As with any hiding, no floor rises, so a higher limit shows the loss again. The notes go with their log.
+**Fix.** A loss is noted with the time of the block above it, and readers to whom that time is too old are told `expired`. As with any hiding, no floor rises, so a higher limit shows the loss again. The notes go with their log. The reverse could happen too: the cut of a first edit passed over a loss that was within the size, which then counted as expired. It now stops short of that (`aFirstEditDoesNotMakeItExpired`).
 
 **Test.** `LostBeginningTest#andSoHasALossThatIsOlderThanTheAge` is the test as it first was.
 

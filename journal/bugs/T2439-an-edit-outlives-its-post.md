@@ -12,6 +12,8 @@
 
 **Second fix.** The disks still kept the text until the notice expired. Now a seat notes in a row which post each edit carries. Once its floor or a cut has passed that post, it gives the notice its empty form and wipes the old one, though only after an exporter has had it. A seat that has missed the edit can no longer apply such a notice, so a home that gets one takes over the floor of the seat that it fetches from.
 
+That waits for version 10. Its first form did not, and a model's test of an upgrade on real nodes showed a seat of 0.1.0 taking such a notice for applied. After a raise it showed the earlier text (`FloorsTest#theCopyOfAnExpiredRecordStaysUntilAllSeatsAreUpgraded`, and the case `an-old-seat-undoes-an-edit`).
+
 **Its tests.** `RevisionsTest#andItsTextLeavesTheDisksWithThatOfItsMessage` and `aSeatThatHasMissedSuchAnEditNeverShowsTheEarlierText`.
 
 **Its cost.** A row for each edit, which 0.1.0 passes over. Each edit that outlives its post is wiped as an erasure is. Edits that 0.1.0 has stored have no empty form, and last as long as their notices.

@@ -145,8 +145,9 @@ public final class ExpiryPasses {
 
     private void delete(List<Due> logs) {
       if (!logs.isEmpty()) {
+        boolean dropsCopies = seats.areAllUpgraded();
         onDisk(
-            entries -> entries.expiries().expireSome(logs, noted),
+            entries -> entries.expiries().expireSome(logs, noted, dropsCopies),
             left -> delete(left.stream().flatMap(List::stream).toList()));
         return;
       }

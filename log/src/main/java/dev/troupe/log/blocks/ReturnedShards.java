@@ -2,7 +2,6 @@ package dev.troupe.log.blocks;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Roster;
-import dev.troupe.cluster.view.View;
 import dev.troupe.log.seat.LogSeats;
 import dev.troupe.log.store.Entries;
 import dev.troupe.log.store.JobPriority;
@@ -32,7 +31,6 @@ import java.util.function.Function;
  * opened or read before then, so nobody has seen a head that this replaces.
  */
 public final class ReturnedShards {
-  private static final int SINCE_VERSION = 10;
   private static final int SHARDS_AT_ONCE = 8;
   private static final int NAMES_A_PAGE = 256;
   private static final int BYTES_A_PAGE = 256 << 10;
@@ -51,7 +49,6 @@ public final class ReturnedShards {
   /** Those of which it has found something, and has yet to return all. */
   private final BitSet found = new BitSet();
 
-  private boolean maySend;
   private volatile boolean isReturning;
 
   public ReturnedShards(Host<?> host, LogSeats seats, StorePipeline store, Questions questions) {
@@ -67,13 +64,12 @@ public final class ReturnedShards {
   }
 
   /** The seats must know of it already. */
-  public void onView(View view) {
-    maySend = view.version() >= SINCE_VERSION;
+  public void onView() {
     startMore();
   }
 
   private boolean isDue(int shard) {
-    return maySend
+    return seats.areAllUpgraded()
         && seats.hasUnacceptedLoss(shard)
         && seats.wasAwayAtTheLoss(shard)
         && returnedFor.getOrDefault(shard, 0L) != seats.roster(shard).lostIn();

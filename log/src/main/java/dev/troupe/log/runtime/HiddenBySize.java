@@ -54,7 +54,13 @@ final class HiddenBySize {
         firstShown.whenComplete(
             (found, failure) ->
                 logContext.retention.confirm(
-                    noted, is -> then.accept(is && failure == null ? found.after() : 0)));
+                    noted, is -> then.accept(is && failure == null ? endOfHidden(found) : 0)));
     logContext.postRead(() -> logContext.protocol.reads.fetch(name, fetch, firstShown));
+  }
+
+  /** A loss just below the first block that is shown may be within the size, so it stays one. */
+  private static long endOfHidden(Reads.Found found) {
+    boolean followsALoss = found.lostThrough() >= found.after() && found.after() > found.floor();
+    return followsALoss ? found.after() - 1 : found.after();
   }
 }

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * merge, nothing more is counted together with the answers of the start that the merger replaces.
  */
 public final class LogSeats {
+  private static final int FIRST_VERSION_AFTER_RELEASE = 10;
+
   private final NodeId self;
   private final Runnable renew;
   private @Nullable View view;
@@ -210,6 +212,11 @@ public final class LogSeats {
   /** None until the cluster uses logs. */
   public int shards() {
     return rosters.shards();
+  }
+
+  /** Whether no node of release 0.1.0 can be a member any more. */
+  public boolean areAllUpgraded() {
+    return view != null && view.version() >= FIRST_VERSION_AFTER_RELEASE;
   }
 
   /** How many the cluster has. */

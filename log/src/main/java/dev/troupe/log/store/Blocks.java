@@ -481,9 +481,10 @@ public final class Blocks {
   }
 
   /** See {@link Pruner#expire}. */
-  boolean expire(LogSlot slot, Chain confirmed, Cutoff cutoff) {
+  boolean expire(LogSlot slot, Chain confirmed, Cutoff cutoff, boolean dropsCopies) {
     return !(slot.entry.head().chain() instanceof Chain own)
-        || (amender.catchUp(slot, own.upkeep()) && pruner.expire(slot, confirmed, cutoff));
+        || (amender.catchUp(slot, own.upkeep())
+            && pruner.expire(slot, confirmed, cutoff, dropsCopies));
   }
 
   void deleteNeedlessStrays(LogSlot slot) {

@@ -136,8 +136,10 @@ public final class ExpiryIndex {
    *
    * @param logs each with the head that a majority has given
    * @param cutoff was noted before those heads were asked for, and confirmed afterwards
+   * @param dropsCopies whether {@link CarriedRecords} go too. A seat of release 0.1.0 would take
+   *     such an amendment for applied, and keep the earlier form
    */
-  public List<Due> expireSome(List<Due> logs, Cutoff cutoff) {
+  public List<Due> expireSome(List<Due> logs, Cutoff cutoff, boolean dropsCopies) {
     List<Due> left = new ArrayList<>();
     long enough = draft.bytesTouched() + Blocks.EFFORT_BYTES;
     int visited = 0;
@@ -147,7 +149,8 @@ public final class ExpiryIndex {
               || draft.bytesTouched() >= enough
               || !entries
                   .blocks()
-                  .expire(entries.slot(due.shard(), due.name()), due.chain(), cutoff))) {
+                  .expire(
+                      entries.slot(due.shard(), due.name()), due.chain(), cutoff, dropsCopies))) {
         left.add(due);
       }
     }

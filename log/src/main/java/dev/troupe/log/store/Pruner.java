@@ -56,8 +56,9 @@ final class Pruner {
    * Deletes some of what has expired, and returns whether that was all.
    *
    * @param confirmed of the highest head among a majority, as it was after the cutoff's time
+   * @param dropsCopies see {@link ExpiryIndex#expireSome}
    */
-  boolean expire(LogSlot slot, Chain confirmed, Cutoff cutoff) {
+  boolean expire(LogSlot slot, Chain confirmed, Cutoff cutoff, boolean dropsCopies) {
     Chain own = requireNonNull(slot.entry.head().chain());
     long floor = slot.floor;
     boolean isDone = true;
@@ -106,7 +107,7 @@ final class Pruner {
     if (isBehind && slot.notDueBefore == 0) {
       lookAgainLater(slot, Math.min(slot.oldestMillis, newest.timeMillis()), cutoff);
     }
-    isDone &= amended == 0 || dropCarriedCopies(slot, confirmed, cutoff);
+    isDone &= amended == 0 || dropCarriedCopies(slot, confirmed, cutoff, dropsCopies);
     assert floor <= slot.floor : "the floor has fallen";
     assert slot.floor <= Math.max(slot.top, newest.after()) : "the floor is above the log's end";
     entries.write(slot);
@@ -133,11 +134,11 @@ final class Pruner {
   }
 
   /** An exporter must get an amendment whole. Returns whether that is all that can go now. */
-  private boolean dropCarriedCopies(LogSlot slot, Chain confirmed, Cutoff cutoff) {
+  private boolean dropCarriedCopies(LogSlot slot, Chain confirmed, Cutoff cutoff, boolean may) {
     long gone = Math.max(slot.floor, confirmed.upkeep().cut());
     boolean awaitsMark = cutoff.keptOf(slot.name, confirmed).keepsUnmarked();
-    boolean hasDropped =
-        carried.dropSome(slot, gone, awaitsMark ? confirmed.bookmark() : Long.MAX_VALUE);
+    long through = !may ? slot.floor : awaitsMark ? confirmed.bookmark() : Long.MAX_VALUE;
+    boolean hasDropped = carried.dropSome(slot, gone, through);
     if (!carried.hasAnyThrough(slot, gone)) {
       return true;
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.troupe.log.store.ExpiryIndex.Due;
 import dev.troupe.log.store.ExpiryIndex.DuePage;
+import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Cutoff;
 import dev.troupe.process.Bytes;
 import java.util.List;
@@ -18,7 +19,7 @@ public final class Expiring {
       hasMore = index.tidySome(cutoff, cutoff);
       DuePage page = index.dueSome(cutoff.millis());
       for (List<Due> left = page.logs(); !left.isEmpty(); ) {
-        left = index.expireSome(left, cutoff);
+        left = index.expireSome(left, cutoff, true);
       }
       hasMore |= page.hasMore();
     }
@@ -26,7 +27,12 @@ public final class Expiring {
 
   /** One bounded step for a log of the first shard, be it due or not. */
   static void log(Entries entries, Bytes name, Cutoff cutoff) {
+    log(entries, name, cutoff, true);
+  }
+
+  static void log(Entries entries, Bytes name, Cutoff cutoff, boolean dropsCopies) {
     LogSlot slot = entries.slot(0, name);
-    var _ = entries.blocks().expire(slot, requireNonNull(slot.entry.head().chain()), cutoff);
+    Chain chain = requireNonNull(slot.entry.head().chain());
+    var _ = entries.blocks().expire(slot, chain, cutoff, dropsCopies);
   }
 }

@@ -7,6 +7,8 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.log.simulation.LogDisk;
 import dev.troupe.state.disk.Volumes;
 import dev.troupe.topics.History;
+import dev.troupe.topics.TopicLimits;
+import dev.troupe.topics.simulation.RevisedCluster.Keep;
 import dev.troupe.topics.simulation.RevisedCluster.Say;
 import java.time.Duration;
 import java.util.List;
@@ -66,6 +68,19 @@ class LostBeginningTest {
     nodes.say("later");
 
     assertThat(lastPage()).matches(it -> !it.lost() && it.expired() && it.messages().size() == 1);
+  }
+
+  /** D3002. That edit cuts off what is beyond the size, which only the first few were. */
+  @Test
+  void aFirstEditDoesNotMakeItExpired() {
+    loseAllVolumes();
+    nodes.ask(null, it -> new Keep(new TopicLimits(null, 80_000L), it));
+    long next = nodes.say("next");
+    assertThat(lastPage().lost()).isTrue();
+
+    nodes.replace(next, "edited");
+
+    assertThat(lastPage().lost()).isTrue();
   }
 
   private void loseAllVolumes() {
