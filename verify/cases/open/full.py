@@ -6,4 +6,4 @@ def full_without_ballast(r, control):
     """One of three nodes is killed, and started on a disk without a free byte. The control has its ballast."""
     r.env = {'TROUPE_NODE_SHARDS': '8'}; r.kind = Mounted; x = r.found(3)[0]; x.kill()
     if not control: os.remove(x.data + '/ballast')
-    x.fill(); r.start([x], secs=20); return not x.up
+    sp.run(f'cat /dev/zero >> {x.folder}/filler', shell=True, stderr=sp.DEVNULL); r.start([x], secs=20); return not x.up

@@ -14,6 +14,13 @@ import org.junit.jupiter.api.Test;
 class OpenBugsTest {
   @Test
   @Cores(2)
+  @KnownBug(value = "D1081", race = true)
+  void aNodeWithoutBallastStartsOnAFullDisk() {
+    assertPasses("open/full-without-ballast");
+  }
+
+  @Test
+  @Cores(2)
   @KnownBug(value = "L2609", race = true)
   void aNewClusterOnOneCoreTakesItsFirstJoins() {
     assertPasses("open/cold-cluster-stalls");
