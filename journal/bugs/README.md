@@ -740,6 +740,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [D1700](D1700-a-node-that-owes-commits-never-rests.md). A node that owes commits never rests
 - [D1581](D1581-a-death-and-a-zone-lose-posts-that-a-slow-home-missed.md). A death and a zone lose posts that a slow home has missed
 - [D1670](D1670-a-burst-on-very-slow-disks-costs-names.md). A burst on very slow disks costs names (*open*)
+- [D3180](D3180-a-new-index-of-expiry-silences-a-slow-disk.md). Working out the index of expiry silences a slow disk
 - [W1671](W1671-a-signal-is-late-in-a-one-way-cut.md). A signal is late in a one-way cut, beside crashes
 - [W1672](W1672-a-join-goes-unanswered-in-calm.md). A join or leave goes unanswered in calm
 - [W1760](W1760-a-post-follows-an-interruption.md). A post follows `interrupted`

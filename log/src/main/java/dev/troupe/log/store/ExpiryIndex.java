@@ -169,7 +169,10 @@ public final class ExpiryIndex {
     return staleFrom != null;
   }
 
-  /** Writes the row of each log that the visitor finds out of date. Returns where to go on. */
+  /**
+   * Writes the row of each log that the visitor finds out of date. That seals the log, so it does
+   * no more at once than the {@link Sealer}. Returns where to go on.
+   */
   private byte @Nullable [] visitSome(
       byte[] from, long belowMillis, Predicate<LogSlot> isUpToDate) {
     byte[] to = LogLayout.expiryKey(belowMillis, 0, Bytes.EMPTY);
@@ -185,7 +188,7 @@ public final class ExpiryIndex {
           own[0] += entries.has(shardIn(key)) ? 1 : 0;
           return keys.add(key) && keys.size() < KEYS_AT_ONCE && own[0] < AT_ONCE;
         });
-    long enough = draft.bytesTouched() + Blocks.EFFORT_BYTES;
+    long enough = entries.bytesTouched() + Sealer.BYTES_AT_ONCE;
     int visited = 0;
     for (byte[] key : keys) {
       if (!entries.has(shardIn(key))) {
@@ -196,7 +199,7 @@ public final class ExpiryIndex {
       if (!isUpToDate.test(slot)) {
         entries.write(slot);
       }
-      if (++visited == AT_ONCE || draft.bytesTouched() >= enough) {
+      if (++visited == AT_ONCE || entries.bytesTouched() >= enough) {
         return above(key);
       }
     }

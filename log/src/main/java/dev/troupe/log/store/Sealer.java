@@ -16,7 +16,7 @@ final class Sealer {
   private static final int NAMES_AT_ONCE = 64;
 
   /** Commits may wait behind what one step writes, which is about a third of this. */
-  private static final int BYTES_AT_ONCE = 96 << 10;
+  static final int BYTES_AT_ONCE = 96 << 10;
 
   private static final int LEAST_TO_READ_AHEAD = 8;
 
