@@ -34,9 +34,9 @@ abstract class RecordsStories {
   static final String ID = "lobby";
   static final long START = 1000;
 
-  final Simulation simulation = new Simulation(1);
-  final SlowLink link = new SlowLink(simulation, Lane.BULK);
-  SimulatedCluster cluster = new SimulatedCluster(simulation, ofMinutes(10), this::declare);
+  final Simulation simulation;
+  final SlowLink link;
+  SimulatedCluster cluster;
   String clusterName = "first";
   long budgetBytes = Long.MAX_VALUE;
   Duration keptFor = ofDays(1);
@@ -51,6 +51,16 @@ abstract class RecordsStories {
 
   Duration betweenSweeps = Duration.ofHours(1);
   Duration abandonedAfter = ofDays(30);
+
+  RecordsStories() {
+    this(1);
+  }
+
+  RecordsStories(long seed) {
+    simulation = new Simulation(seed);
+    link = new SlowLink(simulation, Lane.BULK);
+    cluster = new SimulatedCluster(simulation, ofMinutes(10), this::declare);
+  }
 
   void start(int nodes) {
     simulation.start(cluster, nodes);

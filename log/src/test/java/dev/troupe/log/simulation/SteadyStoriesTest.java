@@ -13,19 +13,15 @@ import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.log.protocol.LogProtocol;
 import dev.troupe.log.runtime.DurableKind;
 import dev.troupe.log.runtime.HeldLog;
-import dev.troupe.log.runtime.LogService;
 import dev.troupe.log.store.PackedDigests;
 import dev.troupe.log.time.LogTiming;
 import dev.troupe.log.wire.LogMessage;
-import dev.troupe.log.wire.LogOperation;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.state.disk.MemoryStorage.Condition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -34,24 +30,34 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Being late makes no more work, and the work in flight returns to what it was. */
-class SteadyStoriesTest extends RecordsStories {
-  private final Set<LogOperation> commits = new HashSet<>();
-  private int requests;
-  private int comparisons;
+class SteadyStoriesTest extends BusyLogs {
+  SteadyStoriesTest() {
+    super(1);
+  }
 
-  /** D1260. */
+  /**
+   * D1260. In some runs one seat is silent for seconds while it seals, and is rightly replaced.
+   * Each time adds 0.2 requests to that run's commits, so the limit is on the sum of many runs.
+   */
   @Test
   void whenAllSeatsAreBehindCommitsAreNotSentToAllFive() {
-    start(5);
-    List<HeldLog> logs = openMany(500);
-    simulation.machines().forEach(machine -> LogDisk.limit(machine, 400_000));
-    countMessages();
+    int allRequests = 0;
+    int allCommits = 0;
+    for (int seed = 1; seed <= 12; seed++) {
+      var run = new BusyLogs(seed);
+      run.start(5);
+      List<HeldLog> logs = run.openMany(500);
+      run.simulation.machines().forEach(machine -> LogDisk.limit(machine, 400_000));
+      run.countMessages();
 
-    postWheneverStored(logs, 1_000, ofSeconds(20));
+      run.postWheneverStored(logs, 1_000, ofSeconds(20));
 
-    assertThat(commits).hasSizeGreaterThan(4 * logs.size());
-    assertThat(requests).isLessThan((int) (3.4 * commits.size()));
-    awaitCalm(logs);
+      assertThat(run.commits).as("seed %d", seed).hasSizeGreaterThan(4 * logs.size());
+      allRequests += run.requests;
+      allCommits += run.commits.size();
+      run.awaitCalm(logs);
+    }
+    assertThat(allRequests).isLessThan((int) (3.33 * allCommits));
   }
 
   @Test
@@ -282,7 +288,7 @@ class SteadyStoriesTest extends RecordsStories {
     simulation.machines().forEach(Machine::start);
     cluster.awaitReady();
     simulation.runUntil(
-        ofSeconds(10), () -> simulation.machines().stream().allMatch(SteadyStoriesTest::isCalm));
+        ofSeconds(10), () -> simulation.machines().stream().allMatch(BusyLogs::isCalm));
 
     assertThat(simulation.machines())
         .allMatch(it -> LogDisk.of(it).entries().size() == logs.size());
@@ -428,60 +434,11 @@ class SteadyStoriesTest extends RecordsStories {
     awaitCalm(List.of(log));
   }
 
-  private List<HeldLog> openMany(int count) {
-    return openAll(cluster.machine(0), IntStream.range(0, count).mapToObj(it -> "r" + it).toList());
-  }
-
   private List<HeldLog> homedOn(Machine machine, List<HeldLog> many) {
     View view = machine.node().view().orElseThrow();
     return IntStream.range(0, many.size())
         .filter(it -> view.group(view.shardOf("room/r" + it)).homes().contains(machine.name()))
         .mapToObj(many::get)
         .toList();
-  }
-
-  private void countMessages() {
-    link.watch(
-        message -> {
-          if (message instanceof LogMessage.Requests sent) {
-            requests += sent.all().size();
-            sent.all().forEach(request -> commits.add(request.operation()));
-          }
-          comparisons += message instanceof LogMessage.Compare ? 1 : 0;
-        });
-  }
-
-  private void postWheneverStored(List<HeldLog> logs, int bytes, Duration duration) {
-    var last = new long[logs.size()];
-    for (long end = simulation.now() + duration.toNanos(); simulation.now() < end; ) {
-      for (int i = 0; i < last.length; i++) {
-        last[i] = logs.get(i).tip().last() >= last[i] ? append(logs.get(i), bytes) : last[i];
-      }
-      simulation.runFor(ofMillis(20));
-    }
-  }
-
-  private static long append(HeldLog log, int bytes) {
-    long offset = log.append(0, new byte[bytes], 0, bytes);
-    log.release();
-    return offset;
-  }
-
-  private void awaitCalm(List<HeldLog> logs) {
-    simulation.runUntil(
-        ofSeconds(60), () -> simulation.machines().stream().allMatch(SteadyStoriesTest::isCalm));
-    assertThat(logs).allMatch(log -> log.backlogNanos() == 0);
-    assertThat(simulation.machines()).allMatch(it -> logsOf(it).status().failures() == 0);
-  }
-
-  private static boolean isCalm(Machine machine) {
-    LogService logs = logsOf(machine);
-    return logs.status().seatsMerging() == 0
-        && logs.load().backlog().isZero()
-        && logs.load().queues().values().stream().allMatch(queue -> queue.depth() == 0);
-  }
-
-  private static LogService logsOf(Machine machine) {
-    return machine.node().part(LogService.class);
   }
 }
