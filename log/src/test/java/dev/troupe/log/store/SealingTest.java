@@ -9,6 +9,7 @@ import dev.troupe.log.wire.Chain;
 import dev.troupe.log.wire.Cutoff;
 import dev.troupe.log.wire.EntryDigest;
 import dev.troupe.log.wire.Epoch;
+import dev.troupe.log.wire.Floor;
 import dev.troupe.log.wire.Head;
 import dev.troupe.log.wire.KeptLimits;
 import dev.troupe.log.wire.Reminder;
@@ -123,6 +124,16 @@ class SealingTest {
       compareWhatASpareIsTold(late, prompt, before);
       compareWhatASpareIsTold(late, prompt, head);
       compareWhatASpareIsTold(late, prompt, head.with(head.version().next()));
+      if (happens(rarity)) {
+        var rival = new Ballot(head.version().ballot().round(), 2);
+        var promised = new SeatEntry(NAME, rival, head);
+        List.of(late, prompt).forEach(it -> it.heads().put(0, promised));
+        head = head.with(new Version(new Ballot(rival.round() + 1, 1), 0));
+      }
+      if (happens(rarity)) {
+        var floor = new Floor(head.version().ballot(), Ballot.NONE);
+        List.of(late, prompt).forEach(it -> it.heads().raiseFloor(0, floor));
+      }
       if (happens(4 * rarity)) {
         List.of(late, prompt).forEach(it -> it.heads().delete(0, entry.digest()));
       }
@@ -133,6 +144,7 @@ class SealingTest {
       late = happens(30) ? open(lateDisk) : late;
     }
     assertThat(rowsOf(late, lateDisk)).isEqualTo(rowsOf(prompt, promptDisk));
+    assertThat(late.stripe(0).floor(0)).isEqualTo(prompt.stripe(0).floor(0));
     assertThat(late.stripe(0).usedBytes()).isEqualTo(prompt.stripe(0).usedBytes());
   }
 

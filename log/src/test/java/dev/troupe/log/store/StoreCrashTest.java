@@ -8,6 +8,7 @@ import dev.troupe.log.simulation.SpiedVolumes;
 import dev.troupe.log.wire.Ballot;
 import dev.troupe.log.wire.Block;
 import dev.troupe.log.wire.Floor;
+import dev.troupe.log.wire.SeatEntry;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.MemoryStorage;
 import dev.troupe.state.disk.StorageException;
@@ -107,7 +108,7 @@ class StoreCrashTest {
       }
       case 3, 4 -> entries.sealer().sealSome();
       case 5 -> Histories.read(entries, shard, name(id));
-      case 6 -> entries.scan(shard, Bytes.EMPTY, _ -> true);
+      case 6 -> checkScan(entries, shard);
       case 7 -> {
         store.syncRows();
         synced.addAll(unsynced);
@@ -131,12 +132,36 @@ class StoreCrashTest {
     if (random.nextInt(25) == 0) {
       store.heads().delete(id % SHARDS, entry(name(id), given[id]).digest());
       given[id] = 0;
+    } else if (random.nextInt(5) == 0) {
+      // Another seat has the next commit, or one that is no news.
+      long number = Math.max(1, given[id] + random.nextInt(-2, 2));
+      store.heads().merge(id % SHARDS, entry(name(id), number));
+      boolean isSwept = floorOf(given[NAMES + id % SHARDS]).swept().isAbove(Histories.BALLOT);
+      given[id] = given[id] == 0 && isSwept ? 0 : Math.max(given[id], number);
     } else {
       store.heads().put(id % SHARDS, entry(name(id), ++given[id]));
     }
   }
 
+  private void checkScan(Entries entries, int shard) {
+    var expected = new TreeMap<Bytes, SeatEntry>();
+    for (int id = shard; id < NAMES; id += SHARDS) {
+      if (committed[id] > 0) {
+        expected.put(name(id), entry(name(id), committed[id]));
+      }
+    }
+    Bytes after = random.nextBoolean() ? Bytes.EMPTY : name(random.nextInt(NAMES));
+    List<SeatEntry> found = new ArrayList<>();
+
+    entries.scan(shard, after, found::add);
+
+    assertThat(found).containsExactlyElementsOf(expected.tailMap(after, false).values());
+  }
+
   private void check(OpenStore started) {
+    for (int shard = 0; shard < SHARDS; shard++) {
+      checkScan(started.stripe(shard % STRIPES), shard);
+    }
     long bytes = 0;
     for (int id = 0; id < NAMES; id++) {
       List<Block> blocks = Histories.read(started.stripe(id % STRIPES), id % SHARDS, name(id));

@@ -194,6 +194,9 @@ class LateErasureTest {
   /** W1852. The edit before it waits for its check, which may begin before this is read. */
   @Test
   void aRequestThatHasWaitedLongErasesNothing() throws IOException {
+    assertThat(ApiConnection.LONGEST_WAIT)
+        .as("the hook waits a quarter longer, and so would follow a limit that has grown")
+        .isLessThanOrEqualTo(TimeUnit.SECONDS.toNanos(7));
     long number = Position.parse(servers.post("queue", "ada", "kept")).offset();
     String edit =
         request("PUT /v1/rooms/queue/posts/" + number, "", "{\"text\":\"slow\",\"key\":\"k\"}");

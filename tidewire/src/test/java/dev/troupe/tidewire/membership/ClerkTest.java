@@ -116,6 +116,21 @@ class ClerkTest {
   }
 
   @Test
+  void soAreThoseOfManyUsersWhoJoinARoomEach() {
+    world.forEachWrite = A_WHILE;
+    var crowd = IntStream.range(0, 2000).mapToObj(it -> join("user " + it, "room " + it)).toList();
+
+    world.run(A_WHILE.minus(A_MOMENT));
+    assertThat(world.listWrites).isBetween(1, Listing.ROOMS_AT_ONCE);
+
+    world.run(Duration.ofSeconds(5));
+    assertThat(crowd)
+        .map(it -> it.getNow(null))
+        .allMatch(it -> it instanceof Done || it == Denied.OVERLOADED)
+        .anyMatch(Done.class::isInstance);
+  }
+
+  @Test
   void aJoinDoesNotWaitForItsSpreadButWhatFollowsAnEndDoes() {
     world.takesSpreads = false;
     Done joined = (Done) await(join("ada", "hall"));

@@ -37,6 +37,8 @@ final class ArrearsModel implements Arrears.Recipient {
   enum Kind {
     CURSOR,
     LEFT,
+    /** It has neither, and so is owed no ended stay in a room of which it has no position. */
+    POSITIONS,
     /** It drops the map of left rooms when it first gets a cursor after its first connection. */
     UPGRADING
   }
@@ -233,8 +235,12 @@ final class ArrearsModel implements Arrears.Recipient {
     Optional<Bookmark> brought =
         began < 0
             ? Optional.empty()
-            : Optional.of(
-                new Bookmark(Map.copyOf(positions), cursor, cursor == null ? left : null, false));
+            : Optional.of(new Bookmark(Map.copyOf(positions), cursor, leftToBring(), false));
+    if (shape.kind() == Kind.POSITIONS) {
+      truths.stream()
+          .filter(it -> it.ended > 0 && !positions.containsKey(it.room))
+          .forEach(it -> room(it.room).gotOrSignalled.addAll(lacks(it)));
+    }
     var fresh = Arrears.atSignIn(this, brought, copy);
     arrears = fresh;
     if (began < 0) {
@@ -246,6 +252,10 @@ final class ArrearsModel implements Arrears.Recipient {
     }
     keep(fresh.signIn());
     proceed(fresh);
+  }
+
+  private @Nullable Map<String, Position> leftToBring() {
+    return cursor == null && shape.kind() != Kind.POSITIONS ? left : null;
   }
 
   private void adopt() throws Exception {
