@@ -53,6 +53,7 @@ class FaultRunTest {
                 "--slowdown=" + slowdown(basic),
                 "--keep=" + run);
 
+    assumeTrue(status != Judgement.NOT_JUDGED, "streams or names were lost for want of cores");
     assertThat(status).as(() -> violationsIn(run)).isZero();
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The judge draws its lines where the documents do: each story differs just across one. */
 class JudgementTest {
@@ -46,6 +47,20 @@ class JudgementTest {
     signalSixSecondsAfterADeath();
 
     assertThat(violated()).containsExactly("P2 signals");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNameThatOnlyStarvationHasCostLeavesTheRunUnjudged(boolean isAlone) {
+    record(24_000, A, new Fact.NameLost("name"));
+    record(25_000, A, new Fact.Starved(15_000_000, 9_000_000));
+    stallFrom = isAlone ? 0 : 20_000;
+    stallTo = isAlone ? 0 : 23_000;
+
+    assertThat(violated()).isEmpty();
+    List<Verdict> verdicts = Judgement.of(history, Duration.ZERO).verdicts();
+    var judgement = new Judgement(verdicts.stream().filter(Verdict::holds).toList(), "");
+    assertThat(judgement.exitStatus()).isEqualTo(isAlone ? Judgement.NOT_JUDGED : 0);
   }
 
   @Test

@@ -9,6 +9,9 @@ import java.util.stream.Collectors;
 
 /** A verdict on every promise. */
 public record Judgement(List<Verdict> verdicts, String summary) {
+  /** The exit status of a run in which only a want of cores explains a lost stream or name. */
+  public static final int NOT_JUDGED = 3;
+
   /**
    * Checks a history.
    *
@@ -72,6 +75,11 @@ public record Judgement(List<Verdict> verdicts, String summary) {
   /** Whether nothing was found against any promise. */
   public boolean holds() {
     return verdicts.stream().allMatch(Verdict::holds);
+  }
+
+  /** 0 if the run has passed, 1 if a promise was broken, or else {@link #NOT_JUDGED}. */
+  public int exitStatus() {
+    return !holds() ? 1 : verdicts.stream().allMatch(Verdict::isJudged) ? 0 : NOT_JUDGED;
   }
 
   @Override

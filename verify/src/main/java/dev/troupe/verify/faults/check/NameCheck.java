@@ -30,7 +30,7 @@ final class NameCheck {
     for (Entry<Fact.NameLost> loss : history.all(Fact.NameLost.class)) {
       verdict.count("names lost");
       boolean explained = circumstances.wasTroubled(loss.time());
-      verdict.countIf(
+      verdict.countStarvedIf(
           explained && !circumstances.sawFault(loss.time()), "names lost only by starvation");
       verdict.demand(explained, "a name was lost in a healthy cluster", loss);
     }

@@ -133,7 +133,7 @@ final class SignalCheck {
           signal);
     } else {
       boolean explained = circumstances.mayHaveParted(watch.life(), target, time);
-      verdict.countIf(
+      verdict.countStarvedIf(
           explained && !circumstances.faultMayHaveParted(watch.life(), target, time),
           "explained only by starvation");
       verdict.demand(explained, "a connection was lost between two healthy nodes", watch, signal);

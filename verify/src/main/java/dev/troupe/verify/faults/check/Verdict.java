@@ -16,6 +16,7 @@ public final class Verdict {
   private final Map<String, Long> cases = new TreeMap<>();
   private final Map<String, Integer> violations = new LinkedHashMap<>();
   private final List<String> evidence = new ArrayList<>();
+  private boolean restsOnStarvation;
 
   Verdict(String promise) {
     this.promise = promise;
@@ -29,6 +30,11 @@ public final class Verdict {
   /** Whether nothing was found against it. */
   public boolean holds() {
     return violations.isEmpty();
+  }
+
+  /** False if it holds only because nodes lacked cores, which could also hide a bug. */
+  public boolean isJudged() {
+    return !holds() || !restsOnStarvation;
   }
 
   /** How often each kind of case came up. */
@@ -48,6 +54,12 @@ public final class Verdict {
     count(kind, cameUp ? 1 : 0);
   }
 
+  /** Counts a case that nothing but a want of cores explains. */
+  void countStarvedIf(boolean cameUp, String kind) {
+    countIf(cameUp, kind);
+    restsOnStarvation |= cameUp;
+  }
+
   /** Unless {@code fine}, notes a violation with the events that show it. */
   void demand(boolean fine, String violation, Object... events) {
     if (!fine && violations.merge(violation, 1, Integer::sum) <= SHOWN_OF_EACH) {
@@ -62,7 +74,8 @@ public final class Verdict {
   @Override
   public String toString() {
     boolean tested = cases.values().stream().anyMatch(count -> count > 0);
-    String outcome = !holds() ? "VIOLATED" : tested ? "holds" : "not tested";
+    String outcome =
+        !holds() ? "VIOLATED" : !isJudged() ? "NOT JUDGED" : tested ? "holds" : "not tested";
     String counts =
         cases.entrySet().stream()
             .map(kind -> "%,d %s".formatted(kind.getValue(), kind.getKey()))

@@ -90,11 +90,19 @@ public final class Faults implements Callable<Integer> {
     printFaults(history);
     Judgement judgement = Judgement.of(history, Duration.ZERO);
     IO.println(judgement);
-    if (judgement.holds() && keep == null) {
+    int status = judgement.exitStatus();
+    if (status == 0 && keep == null) {
       delete(folder);
     }
-    IO.println("Seed " + seed + (judgement.holds() ? " passed." : " FAILED; see " + folder));
-    return judgement.holds() ? 0 : 1;
+    IO.println(
+        switch (status) {
+          case 0 -> "Seed %d passed.".formatted(seed);
+          case Judgement.NOT_JUDGED ->
+              "Seed %d was NOT JUDGED, since nodes lacked cores. Give it more, or a --slowdown; see %s"
+                  .formatted(seed, folder);
+          default -> "Seed %d FAILED; see %s".formatted(seed, folder);
+        });
+    return status;
   }
 
   private static void printFaults(History history) {

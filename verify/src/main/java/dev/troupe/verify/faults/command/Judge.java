@@ -56,6 +56,6 @@ final class Judge implements Callable<Integer> {
         (node, second) -> history.add(OPERATOR, second * RunClock.SECOND, new Fact.Retired(node)));
     Judgement judgement = Judgement.of(history, Duration.ofMillis(clockError));
     IO.println(judgement);
-    return judgement.holds() ? 0 : 1;
+    return judgement.exitStatus();
   }
 }
