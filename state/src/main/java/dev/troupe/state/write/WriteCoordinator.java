@@ -29,7 +29,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 
@@ -318,11 +317,10 @@ public final class WriteCoordinator {
       return;
     }
     delivery.isStranded |= !delivery.isAtHome(true);
-    for (Optional<Member> next = Fallbacks.next(peers, delivery);
-        next.isPresent() && delivery.hopeful() < copies;
-        next = Fallbacks.next(peers, delivery)) {
-      Copy own = delivery.copyAt(next.get().name());
-      (own == null ? addCopy(delivery, next.get()) : own).counts = true;
+    while (delivery.hopeful() < copies
+        && Fallbacks.next(host, peers, delivery).orElse(null) instanceof Member next) {
+      Copy own = delivery.copyAt(next.name());
+      (own == null ? addCopy(delivery, next) : own).counts = true;
     }
     if (delivery.isStranded && !peers.homesInReach(shard).isEmpty() && mayBeInACut(delivery)) {
       enlistAll(delivery);
@@ -339,7 +337,8 @@ public final class WriteCoordinator {
 
   /**
    * While members are silent but not yet out of reach, an announcement takes seconds. A stand-in
-   * that began its own only after another's failure would be too late. So one write goes to all.
+   * that began its own only after another's failure would be too late. So one write goes to all
+   * that are heard.
    */
   private void enlistAll(DeltaDelivery delivery) {
     int shard = delivery.delta.shard();
@@ -348,7 +347,7 @@ public final class WriteCoordinator {
       host.schedule(TIMEOUT, () -> enlisted.clear(shard));
       peers.membersInReach().stream()
           .filter(member -> delivery.copyAt(member.name()) == null)
-          .filter(member -> !peers.isHome(member.name(), shard))
+          .filter(member -> !peers.isHome(member.name(), shard) && !host.isSilent(member.id()))
           .toList()
           .forEach(member -> addCopy(delivery, member));
     }

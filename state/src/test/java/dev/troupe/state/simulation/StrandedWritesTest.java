@@ -175,6 +175,19 @@ class StrandedWritesTest {
     assertThat(others).filteredOn(it -> SimulatedStorage.of(it).hasRowsUnder(KEY)).hasSize(3);
   }
 
+  /** Most of its first stand-ins are beyond the cut. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 400, 1_200, 2_500})
+  void threeOfFortyTakeWritesFromTheFirstMomentOfACut(int millis) {
+    var story = new Story(1, 40);
+    List<Machine> side = story.others(KEY).subList(20, 23);
+    story.isolate(side);
+    story.pass(millis);
+
+    assertThat(story.await(orders(side.getFirst()).add("paid").outcome()))
+        .isInstanceOf(WriteOutcome.Acknowledged.class);
+  }
+
   private static Set<String> afterAZoneIsReplaced(boolean oldNodesRestart) {
     var simulation = new Simulation(1);
     var scenario = new ReplacedZoneScenario(simulation, ofSeconds(600));
