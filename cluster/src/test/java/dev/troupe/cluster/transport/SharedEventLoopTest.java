@@ -144,6 +144,28 @@ class SharedEventLoopTest {
     }
   }
 
+  /** O3155. */
+  @Test
+  void andWhileItsRoundsAreSlow() {
+    var central = new SharedEventLoop("central", NioIoHandler.newFactory());
+    try {
+      central.shareWith(workers);
+      until(() -> isServedByAWorker(central));
+
+      until(
+          () -> {
+            for (int round = 0; round < 6; round++) {
+              central.submit(SharedEventLoopTest::takeLong).get();
+            }
+            Thread.sleep(500);
+            return keepsItsOwnThread(central);
+          });
+      until(() -> isServedByAWorker(central));
+    } finally {
+      assertThat(central.shutdownGracefully(0, 0, MILLISECONDS)).succeedsWithin(PATIENCE);
+    }
+  }
+
   @Test
   void theyAreServedBesideACrowdThatSpinsAndByWorkersAfterIt() throws IOException {
     var spinning = new AtomicInteger();
@@ -232,6 +254,12 @@ class SharedEventLoopTest {
 
   private static boolean isServedByAWorker(EventLoop loop) throws Exception {
     return loop.submit(() -> Thread.currentThread().isVirtual()).get();
+  }
+
+  private static void takeLong() {
+    for (long until = System.nanoTime() + MILLISECONDS.toNanos(25); System.nanoTime() < until; ) {
+      Thread.onSpinWait();
+    }
   }
 
   private static boolean keepsItsOwnThread(EventLoop loop) throws Exception {

@@ -13,7 +13,8 @@ import java.util.concurrent.locks.LockSupport;
  * workers do not.
  *
  * <p>A loop that all of a node's traffic passes is lent only while the workers have little to do.
- * Busy ones need no waking, and would hold the loop while they wait for a core.
+ * Busy ones need no waking, and would hold the loop while they wait for a core. Nor is it lent
+ * while its rounds are slow: only its own thread can be given a larger share of the cores.
  */
 public final class SharedLoop implements AutoCloseable {
   /** The event loop itself. */
@@ -36,6 +37,14 @@ public final class SharedLoop implements AutoCloseable {
   /** A timer is not set again for so little. */
   private static final long SLACK_NANOS = 20_000;
 
+  private static final long SLOW_ROUND_NANOS = 20_000_000;
+
+  /** So many within a second. One is a pause of the JVM. */
+  private static final int SLOW_ROUNDS_TO_KEEP = 4;
+
+  private static final long A_SECOND = 1_000_000_000;
+  private static final long KEPT_FOR_NANOS = 10 * A_SECOND;
+
   final int file;
 
   private final SharedLoops loops;
@@ -45,10 +54,13 @@ public final class SharedLoop implements AutoCloseable {
   private final LoopThread ownThread = LoopThread.ofCaller();
   private final WorkPermit<LoopThread> permit = new WorkPermit<>(ownThread);
   private volatile boolean lent;
+  private volatile long keptUntil = System.nanoTime();
 
   // For the holder.
   private final Epoll.Timer timer;
   private long timerRingsAt = System.nanoTime();
+  private long slowSince = System.nanoTime() - A_SECOND;
+  private int slowRounds;
 
   /**
    * For the loop's own thread, which must be a platform thread. It holds the loop for now.
@@ -127,7 +139,11 @@ public final class SharedLoop implements AutoCloseable {
   }
 
   private boolean mayBeLent() {
-    return loops.areWelcome() && !rounds.needsOwnThread() && !(isCentral && load.isHigh());
+    return loops.areWelcome() && !rounds.needsOwnThread() && !(isCentral && isBetterKept());
+  }
+
+  private boolean isBetterKept() {
+    return load.isHigh() || System.nanoTime() - keptUntil < 0;
   }
 
   private void standBy() {
@@ -171,7 +187,7 @@ public final class SharedLoop implements AutoCloseable {
     if (permit.takeIfWanted(caller)) {
       long delay = 0;
       try {
-        delay = rounds.runRound();
+        delay = isCentral ? runTimedRound() : rounds.runRound();
         if (delay > 0) {
           ringWithin(delay);
         }
@@ -182,6 +198,23 @@ public final class SharedLoop implements AutoCloseable {
         permit.release();
       }
     }
+  }
+
+  private long runTimedRound() {
+    long began = System.nanoTime();
+    long delay = rounds.runRound();
+    long now = System.nanoTime();
+    if (now - began >= SLOW_ROUND_NANOS) {
+      if (began - slowSince > A_SECOND) {
+        slowSince = now;
+        slowRounds = 0;
+      }
+      if (++slowRounds >= SLOW_ROUNDS_TO_KEEP) {
+        keptUntil = now + KEPT_FOR_NANOS;
+        callOwnThread();
+      }
+    }
+    return delay;
   }
 
   private void ringWithin(long delay) {
