@@ -5,6 +5,7 @@ import dev.troupe.tidewire.audit.Circumstances;
 import dev.troupe.tidewire.audit.Explanations;
 import dev.troupe.tidewire.audit.Findings;
 import dev.troupe.tidewire.audit.Traces;
+import dev.troupe.tidewire.workload.Event;
 import dev.troupe.tidewire.workload.Workload;
 import dev.troupe.tidewire.workload.WorkloadFile;
 import dev.troupe.tidewire.workload.World;
@@ -99,6 +100,10 @@ final class Run {
     if (unchecked > 0) {
       checks.add(
           "Whether %d stored posts were made, since a ledger is missing".formatted(unchecked));
+    }
+    if (!circumstances.yieldedAt().isEmpty() && !workload.events(Event.Fault.class).isEmpty()) {
+      checks.add(
+          "Whether the rooms that were suspended after a node had yielded were on a faulty one");
     }
     return checks;
   }

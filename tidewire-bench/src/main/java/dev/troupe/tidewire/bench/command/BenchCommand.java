@@ -7,6 +7,8 @@ import dev.troupe.tidewire.command.Console;
 import dev.troupe.tidewire.command.Tidewire;
 import dev.troupe.tidewire.gateway.Limits;
 import dev.troupe.tidewire.report.Report;
+import dev.troupe.tidewire.workload.Event;
+import dev.troupe.tidewire.workload.Workload;
 import dev.troupe.tidewire.workload.WorkloadFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -75,12 +77,16 @@ final class BenchCommand implements Callable<Integer> {
   boolean sockets;
 
   // This finds a post that was delivered and is no longer stored, which no client would show. It is
-  // off because it starts the nodes again and audits twice. Use it after a change to the log
+  // off without a fault, since it starts the nodes again and audits twice. Use it after a change to
+  // the log
   // (journal/bugs/W1343-the-audit-reads-back-from-dead-nodes.md).
   @Option(
       names = "--read-all-rooms",
-      description = "Afterwards check that the surviving nodes have every room's posts.")
-  boolean readAllRooms;
+      negatable = true,
+      description =
+          "Afterwards check that the surviving nodes have every room's posts."
+              + " Default: in a durable run with a fault.")
+  @Nullable Boolean readAllRooms;
 
   @Option(
       names = "--reconnects",
@@ -100,7 +106,7 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     WorkloadFile file = workload.read();
-    if (!file.workload().hasDurablePosts() && readAllRooms) {
+    if (!file.workload().hasDurablePosts() && Boolean.TRUE.equals(readAllRooms)) {
       throw new IllegalArgumentException("Only durable rooms can be read. Add --durable");
     }
     if (upgrade != null && !Files.exists(upgrade)) {
@@ -139,9 +145,13 @@ final class BenchCommand implements Callable<Integer> {
             jvmOptions,
             newer,
             clients,
-            readAllRooms,
+            readAllRooms != null ? readAllRooms : putsStoredPostsAtRisk(file.workload()),
             console::progress)
         .run();
+  }
+
+  private static boolean putsStoredPostsAtRisk(Workload workload) {
+    return workload.hasDurablePosts() && !workload.events(Event.Fault.class).isEmpty();
   }
 
   private Path folder() throws IOException {

@@ -29,7 +29,6 @@ class ReadingTest {
         Invocation.of(
             "bench",
             workload,
-            "--read-all-rooms",
             "--out",
             folder.resolve("out"),
             "-J" + Invocation.QUICK_COMPILER,
