@@ -8,7 +8,7 @@
 
 **Fix.** A node with an archive has the disks keep all posts (`TopicKind#holdForExport`), from its start until it has seen that no filling is due. Readers are still shown none that has expired. `status` names each room that cannot be exported again, and the pause between tries is a minute at most.
 
-**Test.** `LateArchiveTest#andThoughItFailsForLongerThanTheyAreKept`, and the case `operations/late-archive-loses-kept-posts`.
+**Test.** `ExportHoldTest` for the disks, and the case `operations/late-archive-loses-kept-posts`.
 
 **Cost.** While the archive refuses one earlier post, no room's posts leave the disks. Every node with an archive reads one set every five seconds.
 

@@ -32,7 +32,8 @@ final class OwnLimits {
   }
 
   void declare(Bytes prefix, KeptLimits kept) {
-    byPrefix.merge(prefix, kept, KeptLimits::max);
+    // A node takes back nothing but a hold.
+    byPrefix.merge(prefix, kept, (was, now) -> was.keepingMarked(false).max(now));
   }
 
   /** Returns whether it has inherited a larger limit. */

@@ -41,12 +41,11 @@ public final class Draft {
 
   /** The room's last change, or a later version if that is no longer known. */
   public Version touched(String room) {
-    long ofAny = Math.max(floor, removals.getOrDefault(Stays.ANY_ROOM, 0L));
-    return new Version(
-        era,
-        open.get(room) instanceof Stay stay
-            ? stay.touched()
-            : removals.getOrDefault(room, leaves.getOrDefault(room, ofAny)));
+    if (open.get(room) instanceof Stay stay) {
+      return new Version(era, stay.touched());
+    }
+    long own = removals.getOrDefault(room, leaves.getOrDefault(room, floor));
+    return new Version(era, Math.max(own, removals.getOrDefault(Stays.ANY_ROOM, 0L)));
   }
 
   /** Whether the user is out of the room by a removal, as far as is known. */

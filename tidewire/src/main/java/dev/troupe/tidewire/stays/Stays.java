@@ -43,7 +43,7 @@ public record Stays(
   /** So many marks of each kind are kept. */
   public static final int MAX_MARKS = 1000;
 
-  /** No room has this name. A removal from it touches every room that has no mark of its own. */
+  /** No room has this name. A removal from it touches every room that the user is not in. */
   public static final String ANY_ROOM = "";
 
   /** That of a user who has never joined or left anything. */

@@ -15,6 +15,7 @@ import dev.troupe.state.State;
 import dev.troupe.state.StateUnavailableException;
 import dev.troupe.topics.Position;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -81,23 +82,16 @@ class LostNoticeOfAMarkTest {
   /** W3066. Its node need not have heard of an erasure, which ends all stays too. */
   @Test
   void norForARoomThatTheUserIsNoLongerIn() {
-    var fails = new AtomicBoolean(true);
+    var tries = new AtomicInteger();
     Class<?>[] messages = Chat.MESSAGES.toArray(Class<?>[]::new);
     try (Node node = Node.builder().unsafeSingleCopy().messages(messages).start()) {
       Detour.Change read =
-          real ->
-              fails.get() ? failedFuture(new StateUnavailableException("No home")) : real.call();
+          _ -> failedFuture(new StateUnavailableException("Try " + tries.incrementAndGet()));
       var chat = new Chat(readingPresenceBy(read, node.awaitReady(PATIENCE)), RestartLimit.DEFAULT);
-      Person laptop = watching(chat);
-      Position first = postBy(laptop);
-      Position second = postBy(laptop);
-      chat.parts().receipts().onMarked("ada", Map.of("attic", first, "hall", first), null);
 
-      fails.set(false);
+      chat.parts().receipts().onMarked("gone", Map.of("hall", new Position(1, 1)), null);
 
-      assertThat(laptop.next(Notice.Read.class).room()).isEqualTo("hall");
-      chat.parts().receipts().onMarked("ada", Map.of("hall", second), null);
-      assertThat(laptop.next(Notice.Read.class).room()).isEqualTo("hall");
+      await().atMost(PATIENCE).during(Duration.ofSeconds(4)).until(() -> tries.get() == 1);
     }
   }
 

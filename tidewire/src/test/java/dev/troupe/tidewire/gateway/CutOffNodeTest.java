@@ -54,7 +54,7 @@ class CutOffNodeTest {
 
       Talker ada = servers.connect(0).offer(servers.token("ada"));
 
-      await().atMost(Duration.ofSeconds(40)).until(() -> !ada.isOpen()); // All end after 60 s.
+      await().atMost(Duration.ofSeconds(18)).until(() -> !ada.isOpen()); // All end by 30 s.
       assertThat(ada.heard()).isEmpty();
       assertThat(ada.closeCode()).isEqualTo(1013);
     }

@@ -120,7 +120,10 @@ class HeldTextsTest {
   @Test
   void aFirstAdditionOfAUserWhoWasErasedNeedsATag() {
     String member = "/v1/rooms/lobby/members/gone";
+    String former = "/v1/rooms/former/members/gone";
+    String removed = api.call("DELETE", former).tag();
     api.erase("/v1/users/gone");
+    assertThat(api.callIf(removed, "PUT", former).status()).as("an earlier tag").isEqualTo(412);
 
     Response held = api.call("PUT", member);
 

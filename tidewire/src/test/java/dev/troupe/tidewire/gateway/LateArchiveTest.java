@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -32,7 +31,6 @@ class LateArchiveTest implements Hooks {
   private final Path folder;
   private final Tokens tokens;
   private boolean hasArchive;
-  private Duration keep = Chat.KEEP_POSTS;
 
   LateArchiveTest(@TempDir Path folder) throws IOException {
     this.folder = folder;
@@ -68,27 +66,6 @@ class LateArchiveTest implements Hooks {
     }
   }
 
-  /** W3067. */
-  @Test
-  void andThoughItFailsForLongerThanTheyAreKept() throws InterruptedException {
-    keep = Duration.ofSeconds(20);
-    Server pushing = start();
-    try (var server = new LoneServer(pushing, tokens)) {
-      await().atMost(PATIENCE).until(() -> !pushedAlone(pushing.node()).isEmpty());
-      server.signIn("ada", "hall").say("hall", "a");
-    }
-    hasArchive = true;
-    refusalsLeft.set(Integer.MAX_VALUE);
-    Server archiving = start();
-    try (var _ = new LoneServer(archiving, tokens)) {
-      Thread.sleep(keep.multipliedBy(3)); // Nothing must happen, which no condition shows.
-      refusalsLeft.set(0);
-
-      await().atMost(PATIENCE.multipliedBy(2)).until(() -> pushedAlone(archiving.node()).isEmpty());
-      assertThat(archived).containsExactly("a");
-    }
-  }
-
   /** It ignores the ordinary export, which has the posts too if their mark was not stored yet. */
   private final class Archive implements Exporter<Post> {
     @Override
@@ -114,7 +91,7 @@ class LateArchiveTest implements Hooks {
             tokens,
             new InetSocketAddress("127.0.0.1", 0),
             Limits.DEFAULT,
-            node -> new Chat(node, Server.RESTARTS, keep, this));
+            node -> new Chat(node, Server.RESTARTS, Chat.KEEP_POSTS, this));
     server.node().awaitReady(PATIENCE);
     return server;
   }
