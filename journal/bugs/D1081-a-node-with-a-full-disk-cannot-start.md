@@ -18,4 +18,4 @@
 
 **Its test.** `BallastTest`. `FullDiskStoriesTest` has a node with no ballast left, which is ready only once there is room, and needs no restart.
 
-**What is left.** A disk that was full before the upgrade has no ballast, and each start on a disk that stays full halves it. Such a node is ready only once there is room. No test of the suite starts a node on a full disk: only `disks/full-start` does.
+**What is left.** A disk that was full before the upgrade has no ballast, and each start on a disk that stays full halves it. Nor does it help against a program that at once takes whatever is freed. Such a node is ready only once there is room, and loses nothing. To mend that, its stores would have to open without a write. `OpenBugsTest#aNodeWithoutBallastStartsOnAFullDisk` is marked.

@@ -698,7 +698,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [N1164](N1164-an-old-idle-callback-holds-senders-back.md). An old callback of `onIdle` holds senders back for ever
 - [D1165](D1165-a-long-scheduled-run-hands-a-job-over-late.md). A job that a long `@Scheduled` run hands over at its end loses the node
 - [R1166](R1166-a-test-stops-a-child-that-has-not-begun.md). A test of supervisors may stop a child that has not begun to start
-- [D1081](D1081-a-node-with-a-full-disk-cannot-start.md). A node whose disk is full exits at its start
+- [D1081](D1081-a-node-with-a-full-disk-cannot-start.md). A node whose disk is full exits at its start (*open*)
 - [C1031](C1031-a-set-of-coded-parts-is-refused.md). A set is refused although each class in it can be compared
 - [C1032](C1032-a-wildcard-reply-cannot-be-widened.md). A reply to a wildcard or a `Recipient` cannot be widened
 - [C1033](C1033-another-pid-spoils-a-widened-reply.md). A call with a widened reply is unreadable beside another pid
