@@ -896,6 +896,9 @@ Those marked *open* are not, or not wholly, fixed.
 - [S3150](S3150-slow-homes-make-all-nodes-holders.md). Among 120 nodes, a slow moment keeps shared state's threads full for good
 - [W3151](W3151-a-slow-lessee-fills-every-wardens-time.md). One slow lessee makes every warden slow
 - [R3152](R3152-two-late-tasks-lapse-a-survivor.md). A survivor lapses for a few tasks, while recovery has half of its time
+- [S3153](S3153-a-starved-node-sends-each-write-to-all.md). A starved or cut-off node sends each write to every member, and can end of it
+- [T3154](T3154-a-cut-searches-the-relays-for-each-link.md). A cut from a hundred nodes has the relays searched two hundred times
+- [O3155](O3155-a-starved-nodes-loop-stays-lent.md). A starved node's network stays with workers that wait for a core
 - [D2851](D2851-status-takes-back-that-writes-have-settled.md). `status --wait` ends its wait, and then says that no backup may begin
 - [D3000](D3000-new-methods-break-implementations.md). New methods of public interfaces break programs of 0.1.0
 - [D3001](D3001-history-calls-hidden-posts-lost.md). History leaves out posts, and calls them lost

@@ -1,9 +1,9 @@
 package dev.troupe.topics.relay;
 
+import dev.troupe.process.NodeId;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.schedule.Backlog;
 import dev.troupe.process.schedule.BriefLock;
-import dev.troupe.process.schedule.Dated;
 import dev.troupe.process.schedule.WorkDate;
 import dev.troupe.process.spi.DeliveryEngine;
 import dev.troupe.topics.time.TopicTiming;
@@ -19,8 +19,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +28,10 @@ import org.jspecify.annotations.Nullable;
  * here, and its high half is new for each attempt to attach. Thread-safe.
  */
 public final class RelayTable {
-  private static final int RELAYS_A_SLICE = 256;
-
   private final DeliveryEngine engine;
+  private final Passes<Link, Relay> byLink;
+  private final Passes<NodeId, Relay> byLostNode;
+  private final Passes<Boolean, Relay> toAll;
   private final BriefLock lock = new BriefLock();
   private final AtomicInteger attempts = new AtomicInteger();
   private final Deque<Integer> freeSlots = new ArrayDeque<>();
@@ -59,6 +60,9 @@ public final class RelayTable {
 
   public RelayTable(DeliveryEngine engine) {
     this.engine = engine;
+    byLink = passes(WorkClass.SIGNAL, Relay::link);
+    byLostNode = passes(WorkClass.RECOVERY, Relay::cutOffFrom);
+    toAll = passes(WorkClass.RECOVERY, _ -> true);
     liveLookUps = new LookUpLine(engine.nanoTime());
     lookUpsOfRecovery = new LookUpLine(engine.nanoTime());
     pages = new PageBudget(engine, 16);
@@ -98,12 +102,7 @@ public final class RelayTable {
 
   /** Tells the relays that used this link, on a worker. */
   public void onEnded(Link link) {
-    tell(
-        WorkClass.SIGNAL,
-        dateOfALostLink(),
-        relay -> relay.link() == link,
-        relay -> relay.onEnded(link),
-        0);
+    tellOfALoss(link, relay -> relay.onEnded(link));
   }
 
   /**
@@ -114,22 +113,12 @@ public final class RelayTable {
    */
   public void onLongSilence(Link link, boolean isAlone) {
     long patientUntil = engine.nanoTime() + (isAlone ? TopicTiming.AWAIT_NEXT_OWNER : 0);
-    tell(
-        WorkClass.SIGNAL,
-        dateOfALostLink(),
-        relay -> relay.link() == link,
-        relay -> relay.onLongSilence(link, patientUntil),
-        0);
+    tellOfALoss(link, relay -> relay.onLongSilence(link, patientUntil));
   }
 
   /** Tells the relays that have lost their owner on that node, on a worker. */
   public void onOpened(Link link) {
-    tell(
-        WorkClass.RECOVERY,
-        WorkDate.NONE,
-        relay -> relay.isCutOffFrom(link.node()),
-        relay -> relay.onOpened(link),
-        0);
+    byLostNode.tell(link.node(), WorkDate.NONE, asAStep(WorkDate.NONE, it -> it.onOpened(link)));
   }
 
   /**
@@ -147,7 +136,7 @@ public final class RelayTable {
       return;
     }
     if (hadLapsed) {
-      tell(WorkClass.RECOVERY, WorkDate.NONE, _ -> true, Relay::onCaughtUp, 0);
+      toAll.tell(true, WorkDate.NONE, asAStep(WorkDate.NONE, Relay::onCaughtUp));
     } else {
       WorkClass.SIGNAL.run(
           () -> Arrays.stream(slots).filter(Objects::nonNull).forEach(Relay::onLapse));
@@ -192,29 +181,16 @@ public final class RelayTable {
     return slot >= 0 && slot < all.length ? all[slot] : null;
   }
 
-  private int dateOfALostLink() {
-    return WorkDate.of(engine.nanoTime(), TopicTiming.WAY_OF_A_LOST_LINK);
+  private void tellOfALoss(Link link, Consumer<Relay> step) {
+    int date = WorkDate.of(engine.nanoTime(), TopicTiming.WAY_OF_A_LOST_LINK);
+    byLink.tell(link, date, asAStep(date, step));
   }
 
-  /** Each slice of the table waits behind the turns that the last has caused. */
-  private void tell(
-      WorkClass workClass, int date, Predicate<Relay> concerned, Consumer<Relay> step, int from) {
-    engine.execute(
-        workClass,
-        Dated.of(
-            date,
-            () -> {
-              @Nullable Relay[] all = slots;
-              int slot = from;
-              for (int told = 0; told < RELAYS_A_SLICE && slot < all.length; slot++) {
-                if (all[slot] instanceof Relay relay && concerned.test(relay)) {
-                  relay.execute(date, () -> step.accept(relay));
-                  told++;
-                }
-              }
-              if (slot < all.length) {
-                tell(workClass, date, concerned, step, slot);
-              }
-            }));
+  private static Consumer<Relay> asAStep(int date, Consumer<Relay> step) {
+    return relay -> relay.execute(date, () -> step.accept(relay));
+  }
+
+  private <K> Passes<K, Relay> passes(WorkClass workClass, Function<Relay, @Nullable K> keyOf) {
+    return new Passes<>(task -> engine.execute(workClass, task), () -> slots, keyOf);
   }
 }
