@@ -40,6 +40,6 @@ By the code, a sender that is held back for such a queue stays so until all its 
 
 **The last fix.** A sender is held back once 256 KiB wait in its [outbox](../the-outbox.md), and an entry leaves only when its stream would take a send by pid. `SlowLinkTest#norIfTheirSenderEndsMeanwhile` passes. A crowd of senders can still fill a slow link, as by pid, and so can a process that ends with a large backlog for a name that has just come back into reach.
 
-**The crowds.** 300 senders each sent 200 KB, and 155 of the rows arrived over a slow link. All senders together could add 32 MiB to a congested stream, whatever its speed. That allowance is meant for a silent peer, so that its senders go on serving others. Now a message of 16 KiB or more waits once the crowd has added 1 MiB, unless the stream is silent. And the outbox of a process that has ended waits for its turn, if nobody awaits that end. `SlowLinkTest#norOfACrowdWhoseRowsAllWaitForOneLookUp` and `#norOfACrowdThatSendsThemByPid` failed without that.
+**The crowds.** 300 senders each sent 200 KB, and 155 of the rows arrived over a slow link. All senders together could add 32 MiB to a congested stream, whatever its speed. That allowance is meant for a silent peer, so that its senders go on serving others. Now a message of 16 KiB or more waits once the crowd has added 1 MiB, unless the stream is silent. And the outbox of a process that has ended waits for its turn, if nobody awaits that end. `SlowLinkTest#norOfACrowdWhoseRowsAllWaitForOneLookUp` failed before these changes, and `#norOfACrowdThatSendsThemByPid` without the first. The link of those tests is slow only by its delay, so since [C430](C430-a-window-never-grows-to-a-peer-that-became-far.md) it carries more.
 
 **Its cost.** When a peer dies, the senders of such messages can wait for half a second. Thousands of senders of lighter messages, and the last sends of watched processes, can still be more than a slow link carries in 4 s. That ends its stream, as P2 demands, and the loss is signalled.

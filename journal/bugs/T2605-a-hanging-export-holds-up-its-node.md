@@ -6,10 +6,12 @@
 
 **Cause.** Each kind has one process on a node that calls the exporter, with no deadline.
 
-**Fix.** Each call runs in a process of its own (`ExportCalls`). After 30 s it is killed, if other topics wait, which interrupts its thread and ends a wait for a socket or a lock. Its batch is split into 32, so two hangs single out the topic at fault. That one rests for up to eight times as long as it hung. Each interruption doubles the next call's time, so a slow exporter still gets through.
+**Fix.** The calls run in a process of their own (`ExportCalls`). After 30 s in one it is killed, if other topics wait, which interrupts its thread and ends a wait for a socket or a lock. Its batch is split into 32, so two hangs single out the topic at fault. That one rests for up to eight times as long as it hung. Each interruption doubles the next call's time, so a slow exporter still gets through.
 
 **Option that lost.** To go on beside the hanging call would hold up nobody. But an exporter is promised one call at a time, and one that shares a connection could then lose a batch in the other call's rollback. For the same reason, a call that ignores its interrupt is still waited for, as a handler that spins keeps its core.
 
-**Test.** `FailingExportTest#soDoesOneOnWhichTheExporterHangs` and the two after it.
+**What failed on the way.** At first each call had a new process, so what an exporter sent in one batch could overtake what it had sent in the last.
 
-**Cost.** A process for each call. Other topics wait while a hanging one is tried, which soon is a ninth of the time. The first call that takes over 30 s beside waiting topics is repeated.
+**Test.** `FailingExportTest#soDoesOneOnWhichTheExporterHangs` and the three after it.
+
+**Cost.** A change of process for each call. Other topics wait while a hanging one is tried, which soon is a ninth of the time. The first call that takes over 30 s beside waiting topics is repeated.

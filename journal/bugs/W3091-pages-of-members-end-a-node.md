@@ -10,6 +10,6 @@
 
 The bounds on undecoded reads of shared state, on outboxes and on the indexes of spellings now follow the heap. A protocol's inbox has at least 8 MiB, where it had 32. No run had filled those.
 
-**Test.** `GreatestRequestsTest`, whose case showed both.
+**Test.** `PagesOfMembersTest`, `WaitingPagesTest` and `ValueReadsTest`. The case `limits/every-request-at-its-greatest` showed both on real nodes, and is the only test of the clients that do not read.
 
 **Cost.** A page of members can be refused as `overloaded`, which both clients retry. On a small heap, `saved`, `list` and `get` wait for each other.

@@ -164,12 +164,12 @@ class SlowLinkTest {
         cluster.await(cluster.node(1).<Row>kept("large", "main").whereIs()).orElseThrow();
     Bytes padding = Bytes.copyOf(new byte[200 << 10]);
 
-    for (int sender = 0; sender < 150; sender++) {
+    for (int sender = 0; sender < 300; sender++) {
       var row = new Row(sender, padding);
       var _ = cluster.spawn(1, _ -> consumer.send(row));
     }
 
-    cluster.simulation().runUntil(ofSeconds(120), () -> handled.size() == 150);
+    cluster.simulation().runUntil(ofSeconds(120), () -> handled.size() == 300);
   }
 
   private void spreadRows() {

@@ -1,6 +1,5 @@
 package dev.troupe.topics.owner;
 
-import dev.troupe.process.Behavior;
 import dev.troupe.process.Pid;
 import dev.troupe.process.schedule.Wait;
 import dev.troupe.process.spi.DeliveryEngine;
@@ -12,8 +11,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the calls of one exporter, each in a process of its own, and interrupts one that keeps
- * others waiting for too long. Not thread-safe.
+ * Makes the calls of one exporter, in a process of their own, and interrupts one that keeps others
+ * waiting for too long. Not thread-safe.
  *
  * <p>Invariant: a call begins only when the one before has returned, also if that was interrupted.
  * Each interruption doubles the patience, so an exporter that is only slow gets through.
@@ -45,6 +44,11 @@ final class ExportCalls {
   /** Twice what the last call took that has succeeded or was interrupted. */
   private long learnt;
 
+  /** It lasts until it is killed, so that what the exporter sends keeps its order. */
+  private @Nullable Pid<Boolean> process;
+
+  private volatile Runnable next = () -> {};
+
   ExportCalls(DeliveryEngine engine) {
     this.engine = engine;
   }
@@ -57,7 +61,8 @@ final class ExportCalls {
   @Nullable Throwable make(Work work, int interruptions, BooleanSupplier doOthersWait) {
     var began = new CompletableFuture<Long>();
     var ended = new CompletableFuture<@Nullable Throwable>();
-    Pid<Boolean> caller = engine.spawn(calling(work, began, ended));
+    next = () -> run(work, began, ended);
+    Pid<Boolean> caller = caller();
     caller.send(true);
     long patience =
         Math.max(learnt, LEAST_PATIENCE.toNanos() << Math.min(interruptions, MOST_DOUBLINGS));
@@ -72,7 +77,9 @@ final class ExportCalls {
       }
       engine.await(waiter.get(), BETWEEN_LOOKS);
     }
+    next = () -> {};
     if (isOverdue) {
+      process = null;
       return new Overdue(Duration.ofNanos(patience));
     }
     Throwable failure = ended.resultNow();
@@ -80,18 +87,22 @@ final class ExportCalls {
     return failure;
   }
 
-  private Behavior<Boolean> calling(
+  private Pid<Boolean> caller() {
+    if (process == null || !engine.isAlive(process)) {
+      process = engine.spawn((_, _) -> next.run());
+    }
+    return process;
+  }
+
+  private void run(
       Work work, CompletableFuture<Long> began, CompletableFuture<@Nullable Throwable> ended) {
-    return (self, _) -> {
-      began.complete(engine.nanoTime());
-      try {
-        work.run();
-        ended.complete(null);
-      } catch (Throwable failure) {
-        ended.complete(failure);
-      }
-      self.stop();
-    };
+    began.complete(engine.nanoTime());
+    try {
+      work.run();
+      ended.complete(null);
+    } catch (Throwable failure) {
+      ended.complete(failure);
+    }
   }
 
   private long since(CompletableFuture<Long> began) {

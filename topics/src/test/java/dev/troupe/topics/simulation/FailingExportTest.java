@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.process.spi.Caller;
 import dev.troupe.topics.Durability;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
@@ -104,6 +105,21 @@ class FailingExportTest {
     cluster.simulation().runUntil(ofMinutes(8), () -> archive.size() >= 9);
 
     assertThat(IntStream.range(0, 9).mapToObj(this::archived)).containsOnly("a");
+  }
+
+  /** So what it sends keeps its order from one batch to the next. */
+  @Test
+  void allCallsOfANodeRunInOneProcess() {
+    restart(Durability.DEFAULT, false);
+    var callers = new ArrayList<String>();
+    kinds.forEach(kind -> kind.export(_ -> callers.add("" + Caller.currentProcess())));
+
+    for (int batch = 0; batch < 3; batch++) {
+      publish(0, "a");
+      cluster.simulation().runFor(ofSeconds(1));
+    }
+
+    assertThat(callers).hasSize(3).containsOnly(callers.getFirst()).doesNotContain("null");
   }
 
   @Test
