@@ -906,3 +906,4 @@ Those marked *open* are not, or not wholly, fixed.
 - [D3003](D3003-one-slow-clock-dates-all-posts.md). One slow clock dates all posts while another node is away
 - [D3004](D3004-a-full-disk-sets-sound-logs-aside.md). A start on a full disk has the next one set sound logs aside
 - [D3005](D3005-a-spare-shows-an-expired-post.md). A spare shows an expired post, and history calls the rest lost
+- [D3006](D3006-a-disk-with-room-is-still-called-failing.md). An idle node says that it cannot use a disk which has room again

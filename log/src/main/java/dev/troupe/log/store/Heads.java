@@ -169,6 +169,11 @@ public final class Heads {
     }
   }
 
+  /** Gives the next commit something to write, which changes nothing. */
+  void addNothing() {
+    add(0, LogLayout.entryOf(floor(0)), false);
+  }
+
   /** Returns the floor as it is then. */
   public Floor raiseFloor(int shard, Floor to) {
     setFloor(shard, floor(shard).max(to));
