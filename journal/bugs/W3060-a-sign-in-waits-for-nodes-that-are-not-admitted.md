@@ -12,4 +12,4 @@
 
 **Cost.** Such a client connects once more.
 
-**The checker.** Its rule `close` allowed that close only in a cut, so no answer could pass while most nodes were down for 10 s. It now also allows it, at the same 6 to 8.5 s, while three are down. It has learnt two more causes that the manual gives: a starved node leaves clients to others (618344), and a node rests whose link has been cut twice in 15 s (730519). `falsify.py` has six lies for the bounds of these three.
+**The checker.** Its rule `close` allowed that close only in a cut, so no answer could pass while most nodes were down for 10 s. It now also allows it, at the same 6 to 8.5 s, while three are down. It has learnt three more causes that the manual gives: an interrupted client is closed after 30 s on such a node, a starved node leaves clients to others (618344), and a node rests whose link has been cut twice in 15 s (730519). `falsify.py` has six lies for their bounds.

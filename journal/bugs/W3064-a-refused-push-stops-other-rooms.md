@@ -8,6 +8,8 @@
 
 **Fix.** A call that fails is split by room, and the rooms take turns. A room whose own call has failed takes no further export until one passes. So its backlog stays on the disks, and `status` names it. The rooms whose lists were in doubt are split in the same way.
 
-**Test.** `BrokenLinkTest#aPushThatIsRefusedHoldsUpNoOtherRooms`, and the cases `conversations/refused-push-blocks-others` and `refused-push-stops-the-archive`.
+**Second fix.** A late push that *hung* kept every export of its node waiting, since the library watches only the export's own calls. It is now interrupted after 22 s, or twice that the next time. Exports and late pushes take turns, and what has failed slowly is tried again only after twice that time (`LateCalls`). Each room whose push hangs still holds up the others once, for that long.
+
+**Test.** `BrokenLinkTest#aPushThatIsRefusedHoldsUpNoOtherRooms`, and the cases `conversations/refused-push-blocks-others` and `refused-push-stops-the-archive`, and `slow-push-stops-the-archive`.
 
 **Cost.** A backend that is down gets up to 17 more calls every 2 s from each node.

@@ -19,7 +19,7 @@ public record Position(long epoch, long offset) {
    * had. So a new key passes only in a durable topic that still has every message, and otherwise
    * gets {@link Receipt#TOO_LATE}.
    */
-  public static final Position ORIGIN = new Position(0, 0);
+  public static final Position ORIGIN = new Position(-1, 0);
 
   private static final int EPOCH_DIGITS = 16;
 

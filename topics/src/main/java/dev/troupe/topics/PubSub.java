@@ -30,7 +30,9 @@ public interface PubSub {
    * The same, but a message is published only if its topic's gatekeeper does that. Nodes that have
    * declared the kind without gatekeepers work beside this one, and let all pass.
    */
-  <E> Topics<E> topics(String kind, Class<E> type, Gatekeeper.Factory<E> gatekeepers);
+  default <E> Topics<E> topics(String kind, Class<E> type, Gatekeeper.Factory<E> gatekeepers) {
+    throw new UnsupportedOperationException(getClass() + " does not implement gatekeepers");
+  }
 
   /**
    * Declares a kind of kept process, as {@link Names#keepAlive} does, and gives each of them a

@@ -40,7 +40,9 @@ public interface Reviser<E> {
    * @param form {@link Revision.Replaced#by} of the message as it was read, or its own offset if it
    *     was as published. With any other the receipt is {@link #CHANGED}
    */
-  void replaceIfUnchanged(long offset, long form, E message, Ticket ticket);
+  default void replaceIfUnchanged(long offset, long form, E message, Ticket ticket) {
+    throw new UnsupportedOperationException(getClass() + " does not implement replaceIfUnchanged");
+  }
 
   /**
    * Removes messages with all their forms, also those that this version cannot decode. The offset

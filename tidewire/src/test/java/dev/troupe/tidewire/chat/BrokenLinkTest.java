@@ -15,15 +15,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** W2612. A session that lives does not show that its client gets anything. */
 class BrokenLinkTest {
   private final Map<Position, CompletableFuture<List<String>>> pushed = new ConcurrentHashMap<>();
   private final AtomicInteger failuresLeft = new AtomicInteger(1);
+  private volatile boolean hangs;
 
   @Test
   void aMemberWhoseClientDoesNotAnswerGetsAPushThoughTheFirstFails(@TempDir Path folder) {
@@ -45,9 +49,14 @@ class BrokenLinkTest {
     }
   }
 
-  /** W3064. The backend refuses every push that has the room "bad". */
-  @Test
-  void aPushThatIsRefusedHoldsUpNoOtherRooms(@TempDir Path folder) {
+  /**
+   * W3064. The backend refuses every push that has the room "bad", and may leave the first
+   * unanswered.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPushThatIsRefusedHoldsUpNoOtherRooms(boolean hangs, @TempDir Path folder) {
+    this.hangs = hangs;
     Class<?>[] messages = Chat.MESSAGES.toArray(Class<?>[]::new);
     try (Node node =
         Node.builder().unsafeSingleCopy().dataFolder(folder).messages(messages).start()) {
@@ -64,7 +73,10 @@ class BrokenLinkTest {
       }
 
       posts.forEach(
-          it -> assertThat(pushedFor(it)).succeedsWithin(PATIENCE).isEqualTo(List.of("ada")));
+          it ->
+              assertThat(pushedFor(it))
+                  .succeedsWithin(PATIENCE.multipliedBy(hangs ? 6 : 1))
+                  .isEqualTo(List.of("ada")));
     }
   }
 
@@ -100,7 +112,11 @@ class BrokenLinkTest {
     };
   }
 
-  private void onMissed(List<Missed> all) {
+  private void onMissed(List<Missed> all) throws InterruptedException {
+    if (hangs && all.stream().anyMatch(it -> it.room().equals("bad"))) {
+      hangs = false;
+      new CountDownLatch(1).await();
+    }
     if (failuresLeft.getAndDecrement() > 0
         || all.stream().anyMatch(it -> it.room().equals("bad"))) {
       throw new IllegalStateException("The backend is down");

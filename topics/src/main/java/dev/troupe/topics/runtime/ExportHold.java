@@ -57,7 +57,7 @@ final class ExportHold {
             it ->
                 new StuckExport(
                     new TopicName(kind, it.getKey()).toString(),
-                    Position.ORIGIN,
+                    new Position(0, 0),
                     "its earlier messages cannot be exported again, so none of its kind expires: "
                         + it.getValue().cause(),
                     Duration.ofNanos(clock.getAsLong() - it.getValue().since())))

@@ -74,10 +74,11 @@ public final class Absences implements Exporter<Post> {
   private final Missed.Notifier notifier;
 
   /** It guards the doubts' contents too, and has the notifier called once at a time. */
-  private final Lock lock = new ReentrantLock();
+  private final Lock lock = new ReentrantLock(true);
 
   private final Map<String, Doubt> doubts = new ConcurrentHashMap<>();
   private final Unanswered unanswered = new Unanswered();
+  private final LateCalls lateCalls;
   private long bytesInDoubt;
 
   /** Those of the posts in doubt. */
@@ -93,6 +94,7 @@ public final class Absences implements Exporter<Post> {
     this.memberships = memberships;
     this.witnesses = witnesses;
     this.notifier = notifier;
+    lateCalls = new LateCalls(node::nanoTime);
     node.<Look>spawn(
             (self, look) -> {
               settleWhatIsComplete();
@@ -125,7 +127,7 @@ public final class Absences implements Exporter<Post> {
     var members = new HashMap<String, List<String>>();
     rolls.forEach((room, roll) -> members.put(room, roll.users()));
     rolls.values().removeIf(Roll::isComplete);
-    lock.lock();
+    lock.lockInterruptibly();
     try {
       if (!rolls.isEmpty() && bytesInDoubt > MOST_BYTES_IN_DOUBT) {
         throw new StateUnavailableException(
@@ -177,12 +179,17 @@ public final class Absences implements Exporter<Post> {
       }
       Map<String, Roll> rolls = Fanout.readEach(counts.keySet(), this::rollOrDoubt).get();
       rolls.values().removeIf(roll -> !roll.isComplete());
-      if (!rolls.isEmpty() && !isSettled(rolls, counts) && rolls.size() > 1) {
+      if (!rolls.isEmpty()
+          && lateCalls.mayRetry()
+          && !isSettled(rolls, counts)
+          && rolls.size() > 1) {
         var rooms = new ArrayList<>(rolls.entrySet());
         Collections.shuffle(rooms); // Or the same few that fail might always come first.
         int failures = 0;
         for (int at = 0; at < rooms.size() && failures < FAILURES_A_LOOK; at++) {
-          failures += isSettled(Map.ofEntries(rooms.get(at)), counts) ? 0 : 1;
+          if (!isSettled(Map.ofEntries(rooms.get(at)), counts)) {
+            failures = lateCalls.mayRetry() ? failures + 1 : FAILURES_A_LOOK;
+          }
         }
       }
     } catch (Exception failure) {
@@ -208,7 +215,11 @@ public final class Absences implements Exporter<Post> {
                   room, roll.users().stream().filter(it -> !doubt.told.contains(it)).toList());
             }
           });
-      tell(posts, untold, earlier);
+      lateCalls.make(
+          () -> {
+            tell(posts, untold, earlier);
+            return true;
+          });
       for (String room : posts.keySet()) {
         Doubt doubt = Objects.requireNonNull(doubts.remove(room));
         bytesInDoubt -= doubt.bytes;
@@ -240,7 +251,8 @@ public final class Absences implements Exporter<Post> {
     var failed = new HashSet<String>();
     for (List<Unanswered.Part> call : unanswered.due()) {
       String room = call.getFirst().room;
-      boolean hasItsTurn = call.size() > 1 || !failed.contains(room);
+      boolean hasItsTurn =
+          !call.getFirst().hasFailed() || (!failed.contains(room) && lateCalls.mayRetry());
       if (hasItsTurn && failed.size() < FAILURES_A_LOOK && !isTold(call)) {
         failed.add(room);
       }
@@ -258,7 +270,11 @@ public final class Absences implements Exporter<Post> {
     }
     lock.lock();
     try {
-      tellOf(silent, posts, members, earlier);
+      lateCalls.make(
+          () -> {
+            tellOf(silent, posts, members, earlier);
+            return true;
+          });
       unanswered.onTold(call);
       return true;
     } catch (Exception failure) {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -47,6 +48,10 @@ final class Unanswered {
       this.members = members;
       this.roll = roll;
       bytesOfPosts = bytesOf(posts);
+    }
+
+    boolean hasFailed() {
+      return failedAt > 0;
     }
   }
 
@@ -93,8 +98,13 @@ final class Unanswered {
   List<List<Part>> due() {
     var batches = new IdentityHashMap<Witnesses.Roll, List<Part>>();
     var failed = new ArrayList<Part>();
+    Set<String> failing =
+        open.stream().filter(Part::hasFailed).map(it -> it.room).collect(Collectors.toSet());
     for (Part part : open) {
-      if (part.failedAt > 0) {
+      if (part.isDue && !part.hasFailed() && failing.contains(part.room)) {
+        part.failedAt = failures.incrementAndGet(); // It would only hang in the same way.
+      }
+      if (part.hasFailed()) {
         failed.add(part);
       } else if (part.isDue) {
         batches.computeIfAbsent(part.roll, _ -> new ArrayList<>()).add(part);
