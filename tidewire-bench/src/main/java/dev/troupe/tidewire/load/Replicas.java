@@ -3,6 +3,7 @@ package dev.troupe.tidewire.load;
 import dev.troupe.cluster.view.View;
 import dev.troupe.tidewire.workload.Event;
 import dev.troupe.tidewire.workload.Impact;
+import dev.troupe.tidewire.workload.Workload;
 import java.util.List;
 
 /** Which deaths a room or a user's presence meets through its replicas. Only a node knows those. */
@@ -22,7 +23,17 @@ record Replicas(Stage stage) {
       return false;
     }
     List<String> seats = view.group(view.shardOf("room/" + Ids.room(room))).seats();
-    return stage.workload().events(Event.Kill.class).stream()
+    return areTwoSilent(stage.workload(), seats, time);
+  }
+
+  /** Whether all homes of a user's presence are dead or starting, so that none can tell of it. */
+  boolean lacksAllHomes(int user, double time) {
+    List<String> homes = stage.node().state().homes("online/" + Ids.user(user));
+    return areAllDown(stage.workload(), homes, time);
+  }
+
+  static boolean areTwoSilent(Workload workload, List<String> seats, double time) {
+    return workload.events(Event.Kill.class).stream()
             .filter(
                 kill -> kill.silent() && time >= kill.at() - BEFORE && time <= kill.at() + AFTER)
             .flatMap(kill -> kill.nodes().stream())
@@ -31,13 +42,13 @@ record Replicas(Stage stage) {
         >= 2;
   }
 
-  /** Whether all homes of a user's presence are dead or starting, so that none can tell of it. */
-  boolean lacksAllHomes(int user, double time) {
-    return stage.workload().events(Event.Kill.class).stream()
-        .filter(kill -> time >= kill.at())
-        .filter(kill -> kill.restartAfter().isEmpty() || time < Impact.feltUntil(kill))
-        .flatMap(kill -> kill.nodes().stream().map(Ids::node))
-        .toList()
-        .containsAll(stage.node().state().homes("online/" + Ids.user(user)));
+  static boolean areAllDown(Workload workload, List<String> homes, double time) {
+    return !homes.isEmpty()
+        && workload.events(Event.Kill.class).stream()
+            .filter(kill -> time >= kill.at())
+            .filter(kill -> kill.restartAfter().isEmpty() || time < Impact.feltUntil(kill))
+            .flatMap(kill -> kill.nodes().stream().map(Ids::node))
+            .toList()
+            .containsAll(homes);
   }
 }
