@@ -62,6 +62,31 @@ class PacerTest implements Network {
     assertThat(flushesOfAFrameEachMillisecond(9)).isOne();
   }
 
+  /** Each frame follows the answer to the last, as the saves of one process do. */
+  @Test
+  void aSenderThatWaitsForEachAnswerIsSeldomKeptToTheBeat() {
+    long roundTrip = Timing.MILLISECOND / 5;
+    long end = 200 * Timing.TICK;
+    var ofOneSender = new Pacer(this, holds, () -> flushes, () -> flushes++);
+    int trials = 0;
+
+    for (long asked = 0; now < end; ) {
+      now += roundTrip;
+      if (flushes >= asked) {
+        asked = flushes + 1;
+        ofOneSender.request();
+      }
+      runWhatIsDue();
+      if (now % Timing.TICK == 0) {
+        ofOneSender.tick(now, flushes, 30, Pacer.beatAmong(30, false));
+        trials += ofOneSender.isOnBeat() ? 1 : 0;
+      }
+    }
+
+    assertThat(trials).isPositive();
+    assertThat(flushes).isGreaterThan(end / roundTrip * 9 / 10);
+  }
+
   /** That is in 5 ms. */
   private Runnable holdTheNextBeatFor(int millis) {
     isRecovering = true;
@@ -75,14 +100,18 @@ class PacerTest implements Network {
     for (int i = 0; i < millis; i++) {
       now += Timing.MILLISECOND;
       pacer.request();
-      List<Due> due = tasks.stream().filter(it -> it.at <= now).toList();
-      tasks.removeAll(due);
-      due.forEach(it -> it.task.run());
+      runWhatIsDue();
       if (now % Timing.TICK == 0) {
         pacer.tick(now, flushes, 4, Timing.MILLISECOND);
       }
     }
     return flushes - before;
+  }
+
+  private void runWhatIsDue() {
+    List<Due> due = tasks.stream().filter(it -> it.at <= now).toList();
+    tasks.removeAll(due);
+    due.forEach(it -> it.task.run());
   }
 
   @Override
