@@ -8,6 +8,8 @@
 
 **Fix.** None yet.
 
-**Test.** None is marked, since the cause is not known, and a test that staged a slow sign-in would show only its own staging. One later run of that load did not show it: no sign-in that began in the 30 s after the loss took over 2 s. Its only violation was [W855](W855-saturated-cores-leave-little-margin.md). To try again, run `bin/tidewire bench` with that file as it was before `01a136b7`.
+**Test.** None is marked, since the cause is not known, and a test that staged a slow sign-in would show only its own staging. The file has its first load again, and its audit fails on such a sign-in. Two later runs of that load did not show it. In the first, the only violation was [W855](W855-saturated-cores-leave-little-margin.md). The second, at `6a2201a89` on eight cores, passed.
+
+**Guessed, and not shown.** TCP's timer of retransmission may stay long after a loss. But a stream that hears nothing for 3 s ends, and in the second run the lossy node rested, with no clients, until 20 s after the loss.
 
 **Cost.** None.
