@@ -10,6 +10,7 @@ import java.util.Set;
  * @param recorded the nodes of which a ledger exists
  * @param finished the nodes that ran to the end and closed theirs
  * @param aboveCapacity whether the nodes could not keep up with the rate even in calm
+ * @param easySeconds those in which every node had cores to spare
  * @param yieldedAt the second in which a node first handed its rooms over for lack of cores
  * @param fullSeconds by node, those in which the kernel counted its cores as full
  */
@@ -18,5 +19,6 @@ public record Circumstances(
     Set<Integer> recorded,
     Set<Integer> finished,
     boolean aboveCapacity,
+    Set<Integer> easySeconds,
     Map<Integer, Double> yieldedAt,
     Map<Integer, Set<Integer>> fullSeconds) {}

@@ -70,7 +70,7 @@ public final class Explanations {
   }
 
   private boolean explainsOverflow(Seat seat, double time) {
-    return circumstances.aboveCapacity()
+    return isAboveCapacity(time)
         || anEventExplainsBacklog(seat, time, fault -> !takesOnlyCores(fault));
   }
 
@@ -130,7 +130,7 @@ public final class Explanations {
    * Whether there is a reason for work to pile up, as an overflow or a refusal shows that it has.
    */
   boolean explainsBacklog(Seat seat, double time) {
-    return circumstances.aboveCapacity() || anEventExplainsBacklog(seat, time);
+    return isAboveCapacity(time) || anEventExplainsBacklog(seat, time);
   }
 
   boolean anEventExplainsBacklog(Seat seat, double time) {
@@ -155,7 +155,15 @@ public final class Explanations {
 
   /** Whether the rate is above capacity, or an event adds to it. Slowness itself does not count. */
   boolean isOverloaded(double time) {
-    return circumstances.aboveCapacity() || isLoadAdded(time);
+    return isAboveCapacity(time) || isLoadAdded(time);
+  }
+
+  /** Full cores at the start of a run are no excuse once all nodes have long had some to spare. */
+  private boolean isAboveCapacity(double time) {
+    int now = (int) Math.floor(time);
+    return circumstances.aboveCapacity()
+        && !IntStream.rangeClosed(now - (int) Impact.AFTERMATH, now + 1)
+            .allMatch(circumstances.easySeconds()::contains);
   }
 
   private boolean isLoadAdded(double time) {
@@ -166,7 +174,7 @@ public final class Explanations {
 
   /** Whether no event is felt, and the rate is within capacity. */
   boolean isCalm(double time) {
-    return !circumstances.aboveCapacity()
+    return !isAboveCapacity(time)
         && impact.isCalm(Math.round((time - skew) * 1e6), Math.round((time + skew) * 1e6))
         && latestFelt(time).isEmpty();
   }

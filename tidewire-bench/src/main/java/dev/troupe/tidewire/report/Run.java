@@ -64,6 +64,7 @@ final class Run {
             nodes(ofNodes()),
             nodes(ofNodes().filter(NodeResults::hasFinished)),
             isAboveCapacityInCalm(),
+            easySeconds(),
             yields(),
             fullSeconds());
     World world = new World(workload);
@@ -189,6 +190,13 @@ final class Run {
     Collection<Totals> calm = bySecond.subMap(Math.min(0, until - 3), until).values();
     long strained = calm.stream().filter(Run::isStrained).count();
     return strained * 2 > calm.size();
+  }
+
+  private Set<Integer> easySeconds() {
+    return bySecond.entrySet().stream()
+        .filter(second -> !isStrained(second.getValue()))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   /** Slow deliveries beside idle cores are a defect or noise, and excuse nothing. */

@@ -191,6 +191,25 @@ class FiguresTest {
     assertThat(report.path("within_capacity").booleanValue()).isFalse();
   }
 
+  /** The cores are full until 20 s, and half idle from then on. */
+  @ParameterizedTest
+  @CsvSource({"29, 0", "31, 2"})
+  void butNotOnceTheCoresHaveLongHadRoom(int refusedAt, int violations) throws IOException {
+    Story story = new Story("");
+    for (int second = 0; second < 38; second++) {
+      story.at(second);
+      if (second == refusedAt) {
+        story.deliver(story.post(Answer.ACCEPTED, REFUSED_ONCE));
+      }
+      story.sample(second, second < 20 ? 0.95 : 0.5, second == refusedAt ? 1 : 0);
+    }
+
+    JsonNode report = story.report(folder).json();
+
+    assertThat(report.path("above_capacity_in_calm").booleanValue()).isTrue();
+    assertThat(report.path("violations")).hasSize(violations);
+  }
+
   @ParameterizedTest
   @CsvSource({"5, true", "11, false", "59, false", "61, true"})
   void aNodeThatIsRestartedIsABystanderBeforeAndAfter(double due, boolean counts)

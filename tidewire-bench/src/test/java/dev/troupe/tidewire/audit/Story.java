@@ -278,7 +278,13 @@ final class Story {
     writeLedger(file);
     var circumstances =
         new Circumstances(
-            skew, recorded, world.workload().survivors(), aboveCapacity, yieldedAt, fullSeconds);
+            skew,
+            recorded,
+            world.workload().survivors(),
+            aboveCapacity,
+            Set.of(),
+            yieldedAt,
+            fullSeconds);
     return new Verdict(
         Audit.of(world, circumstances, List.of(file), 50, 100), witness.breaks().totals());
   }

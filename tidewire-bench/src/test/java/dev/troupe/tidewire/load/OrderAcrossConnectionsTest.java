@@ -86,7 +86,8 @@ class OrderAcrossConnectionsTest {
     }
 
     assertThat(published).containsExactly("first", "third", "second");
-    var circumstances = new Circumstances(0, Set.of(0), Set.of(0), false, Map.of(), Map.of());
+    var circumstances =
+        new Circumstances(0, Set.of(0), Set.of(0), false, Set.of(), Map.of(), Map.of());
     assertThat(Audit.of(world, circumstances, List.of(file)).violations()).isEmpty();
   }
 
