@@ -907,3 +907,4 @@ Those marked *open* are not, or not wholly, fixed.
 - [D3004](D3004-a-full-disk-sets-sound-logs-aside.md). A start on a full disk has the next one set sound logs aside
 - [D3005](D3005-a-spare-shows-an-expired-post.md). A spare shows an expired post, and history calls the rest lost
 - [D3006](D3006-a-disk-with-room-is-still-called-failing.md). An idle node says that it cannot use a disk which has room again
+- [D3007](D3007-a-first-edit-cuts-held-posts.md). A first edit deletes posts that are held for a late archive

@@ -24,14 +24,15 @@ final class HiddenBySize {
 
   /**
    * Gives {@code then} the offset to cut at, on the holder's thread. That is 0 if nothing is beyond
-   * the size, or if that cannot be confirmed now: a later sweep then deletes it.
+   * the size, or if that is held for an export or cannot be confirmed now: a later sweep then
+   * deletes it.
    *
    * @param chain is acknowledged, and no seat has heard of an amendment before its newest block
    */
   static void find(LogContext logContext, String name, Chain chain, LongConsumer then) {
     Cutoff noted = logContext.retention.forReaders();
     Bytes key = Bytes.copyOf(name.getBytes(UTF_8));
-    if (!noted.isBeyondTheSize(key, chain, 1)) {
+    if (!noted.isBeyondTheSize(key, chain, 1) || noted.keptOf(key, chain).keepsMarked()) {
       then.accept(0);
       return;
     }
