@@ -10,7 +10,7 @@ and the code that lost is in [experiments/](../experiments/README.md). [Bugs](bu
 | --- | --- |
 | Why the design is as it is | [Running processes](running-processes.md), [one holder for a name](one-holder-for-a-name.md), [one log for each name](one-log-for-each-name.md), [topics](topics.md) and [one record for each user](one-record-for-each-user.md) |
 | What limits the speed today | [Slow machines among thirty](slow-machines-among-thirty.md) |
-- [120 machines again](120-machines-again.md)
+- [120 machines again](120-machines-again.md): the newest runs at the full scale, and what grows with the number of nodes.
 | How the promises are checked | [The last check](the-last-check.md), [checking from outside](checking-from-outside.md), [simulating the cluster](simulating-the-cluster.md) and [why the checks missed some bugs](why-the-checks-missed-them.md) |
 | The thresholds behind the manual's rules | [The edge cases of 0.1.0](edge-cases/0.1.0.md) |
 
@@ -224,7 +224,7 @@ and the code that lost is in [experiments/](../experiments/README.md). [Bugs](bu
 - [The gate beside a neighbour](the-gate-beside-a-neighbour.md): the newest runs, and what stands in the way.
 - Past runs of [the benchmark](past-benchmark-runs.md), of [the fault checks](past-fault-runs.md), and [on many machines](runs-on-many-machines.md).
 - [Thirty machines for the release](thirty-machines-for-the-release.md): six runs of 0.1.0, and two power cuts.
-- [Slow machines among thirty](slow-machines-among-thirty.md): the newest runs on separate machines, and what stands in the way.
+- [Slow machines among thirty](slow-machines-among-thirty.md): the newest runs on thirty machines, and what stands in the way.
 
 ## Runs of the checks
 

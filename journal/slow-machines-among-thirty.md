@@ -237,7 +237,7 @@ Why the last were last (cores, rooms owned, and pauses in 1 s):
 | --- | --- |
 | 360,000 `NAME_LOST`, most of 677,000 `NO_CONNECTION`, 256,000 dismissals, and lost peers from the warm-up on | Nodes 94 and 95 lost 1.5 to 2.5 of their four cores. Their network's thread got 0.15, and frames waited 0.6 to 1.6 s for it |
 | 293,000 signals after over 5 s | Of the first 200,000, nearly all came 5 to 6.1 s after the cut, on four nodes of the minority |
-| 46,475 missed deliveries, all late; 39,000 subscriptions not live at the end; 1.3 million slow sign-ins; wrong presence; writes that took up to 42 s after the heal | **Some nodes of the majority never recovered from the heal,** above all 4, 97, 76, 72 and 94. Their cores were full, with only 0.4 stolen. The JVM got about two, of which the workers had 0.4 and the network's thread 0.2, and both were 0.3 s behind for a minute. Why is not traced |
+| 46,475 missed deliveries, all late; 39,000 subscriptions not live at the end; 1.3 million slow sign-ins; wrong presence; writes that took up to 42 s after the heal | **Some nodes of the majority never recovered from the heal,** above all 4, 97, 76, 72 and 94. Their cores were full, with only 0.4 stolen. The JVM got about two, of which the workers had 0.4 and the network's thread 0.2, and both were 0.3 s behind for a minute. [The causes](120-machines-again.md) were found later |
 
 Three leads for that:
 

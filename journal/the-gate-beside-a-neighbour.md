@@ -141,7 +141,7 @@ Relays wait 1.25 s for their next owner. Beside a neighbour 40,000 to 50,000 roo
 
 The signals are through in a second, most of them in the 0.2 s after they count as overdue. But a process that already has a turn among the arrivals keeps that place when its signal comes. Arrivals get an eighth of the time while signals are overdue, and are then 0.3 s long. In the run without a lapse, the last such tasks left after 0.9 s.
 
-**It is not mended.** A direct turn carries its message, so it cannot be listed a second time among the signals. Two changes might each gain 0.2 s: to count signals of such a date as overdue at once, and to give recovery no share while such tasks are among the arrivals. Neither was built, since one run costs three minutes of a whole machine, and the hosts' noise was larger than that gain.
+A direct turn carries its message, so it cannot be listed a second time among the signals. Two changes might each gain 0.2 s: to count signals of such a date as overdue at once, and to give recovery no share while such tasks are among the arrivals. Both were built later ([R3152](bugs/R3152-two-late-tasks-lapse-a-survivor.md)).
 
 ## What stands in the way
 

@@ -1,6 +1,6 @@
 # L763. Thirty machines fail their audit
 
-**Where it stands.** They no longer collapse, and no stored post has been lost since [D1581](D1581-a-death-and-a-zone-lose-posts-that-a-slow-home-missed.md) was mended. This stays **open** because no run has passed its audit. [The newest](../slow-machines-among-thirty.md) read every room back whole, but on 120 machines some nodes stayed behind for good after a partition, which is not traced. In [the runs of 0.1.0](../thirty-machines-for-the-release.md#what-stands-in-the-way), machines that lost cores to their hosts had slow sign-ins and late signals. In one of them, a survivor with half its cores left 311,839 deliveries neither delivered nor signalled when the run ended, since its workers were up to a minute behind. That silence is [W2460](W2460-a-late-node-leaves-its-clients-in-silence.md), and is mended. The losses of earlier runs [are traced](../where-the-time-goes.md#every-counted-loss). The rest of this page is about the first collapse.
+**Where it stands.** They no longer collapse, and no stored post has been lost since [D1581](D1581-a-death-and-a-zone-lose-posts-that-a-slow-home-missed.md) was mended. This stays **open** because no run has passed its audit. [The newest](../120-machines-again.md) read every room back whole. On 120 machines some nodes once stayed behind for good after a partition, which [S3150](S3150-slow-homes-make-all-nodes-holders.md) and [W3151](W3151-a-slow-lessee-fills-every-wardens-time.md) mended. What is left there comes mostly from machines that have lost half of their cores. In [the runs of 0.1.0](../thirty-machines-for-the-release.md#what-stands-in-the-way), machines that lost cores to their hosts had slow sign-ins and late signals. In one of them, a survivor with half its cores left 311,839 deliveries neither delivered nor signalled when the run ended, since its workers were up to a minute behind. That silence is [W2460](W2460-a-late-node-leaves-its-clients-in-silence.md), and is mended. The losses of earlier runs [are traced](../where-the-time-goes.md#every-counted-loss). The rest of this page is about the first collapse.
 
 **Found by** a model's [run on thirty machines](../thirty-machines.md), at `0d5451cd`.
 

@@ -36,4 +36,4 @@ Its network's loop now [goes ahead of its other work](O2093-a-starved-network-lo
 
 `LateRepairTest#soHasOneWhoseThreadGetsACoreOnlyTwiceASecond` is marked. It shows only the late convergence: a home whose thread is held up has 16,384 of 40,000 rows after 3 s.
 
-**A survivor's lapse,** [traced beside a neighbour](../the-gate-beside-a-neighbour.md#why-a-survivor-lapses) and not mended. In `dense-death` with a tenth of the cores taken, a node has 1.25 s for about 190,000 signals. It tells them in one. But a process that already stands among the scheduler's arrivals when its signal comes stays there, and that queue is then 0.3 s long. Two such tasks lapsed a node, which interrupted all of its clients.
+**A survivor's lapse,** [traced beside a neighbour](../the-gate-beside-a-neighbour.md#why-a-survivor-lapses), has [a fix](R3152-two-late-tasks-lapse-a-survivor.md). In `dense-death` with a tenth of the cores taken, a node has 1.25 s for about 190,000 signals. It tells them in one. But a process that already stands among the scheduler's arrivals when its signal comes stays there, and that queue is then 0.3 s long. Two such tasks lapsed a node, which interrupted all of its clients.

@@ -8,7 +8,13 @@ import java.net.UnknownHostException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -18,6 +24,14 @@ final class HostResolver {
   interface Lookup {
     InetAddress[] all(String host) throws UnknownHostException;
   }
+
+  private static final long IDLE_SECONDS = 5;
+
+  /** Not virtual threads: a look-up blocks in native code, and would take a carrier with it. */
+  private static final Executor LOOK_UPS = pool(Integer.MAX_VALUE, new SynchronousQueue<>());
+
+  /** To start a thread is to wait until it has had a core, and a cut has a hundred dialed. */
+  private static final Executor STARTER = pool(1, new LinkedBlockingQueue<>());
 
   private final Lookup lookup;
   private final Executor networkThread;
@@ -36,16 +50,18 @@ final class HostResolver {
     if (literal != null) {
       found.accept(new InetSocketAddress(literal, address.port()));
     } else if (underWay.add(address)) {
-      // Not a virtual thread: a look-up blocks in native code, and would take a carrier with it.
-      Thread.ofPlatform()
-          .daemon()
-          .name("troupe-dns")
-          .start(
-              () -> {
-                List<InetAddress> hosts = lookUp(address.host());
-                networkThread.execute(() -> finish(address, hosts, found));
-              });
+      Runnable lookUp =
+          () -> {
+            List<InetAddress> hosts = lookUp(address.host());
+            networkThread.execute(() -> finish(address, hosts, found));
+          };
+      STARTER.execute(() -> LOOK_UPS.execute(lookUp));
     }
+  }
+
+  private static Executor pool(int most, BlockingQueue<Runnable> queue) {
+    ThreadFactory threads = Thread.ofPlatform().daemon().name("troupe-dns").factory();
+    return new ThreadPoolExecutor(0, most, IDLE_SECONDS, TimeUnit.SECONDS, queue, threads);
   }
 
   private List<InetAddress> lookUp(String host) {
