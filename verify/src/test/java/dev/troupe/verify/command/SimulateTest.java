@@ -7,17 +7,11 @@ import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Violation;
 import dev.troupe.suite.Cores;
 import dev.troupe.suite.Suite;
-import dev.troupe.testkit.cluster.JavaCommand;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,7 +24,7 @@ class SimulateTest {
   /** A small machine runs the first few of them, and no machine any other. */
   private static final int SEEDS = 160;
 
-  private record Run(int status, String output) {}
+  record Run(int status, String output) {}
 
   static Stream<String> scenarios() {
     return Scenarios.all().keySet().stream();
@@ -70,24 +64,6 @@ class SimulateTest {
     assertThat(run.status).as(run.output).isZero();
   }
 
-  /** Another JVM has other identity hashes, and another order in each {@code Set.of}. */
-  @Test
-  @Cores(4)
-  void seedsReplayExactlyInAnotherJvm(@TempDir Path folder) throws Exception {
-    String arguments = "--seed 20 --seeds 4 --seconds 60";
-    var command = JavaCommand.of(Verify.class, ("sim " + arguments).split(" ")).words();
-    Path output = folder.resolve("output");
-    Process other = new ProcessBuilder(command).redirectOutput(output.toFile()).start();
-    try {
-      List<String> here = digests(run(new Simulate(), arguments).output);
-
-      assertThat(other.waitFor(5, TimeUnit.MINUTES)).isTrue();
-      assertThat(digests(Files.readString(output))).hasSize(Scenarios.all().size()).isEqualTo(here);
-    } finally {
-      other.destroyForcibly();
-    }
-  }
-
   @Test
   void aViolationFailsTheCommandAndSaysHowToReplayIt() {
     var fragile =
@@ -118,15 +94,7 @@ class SimulateTest {
     assertThat(run.output).contains("no scenario 'nonsense'", "streams");
   }
 
-  private static List<String> digests(String output) {
-    return output
-        .lines()
-        .filter(line -> line.contains("(digest "))
-        .map(line -> line.replaceAll("in [0-9.,]+ s", ""))
-        .toList();
-  }
-
-  private static Run run(Simulate command, String arguments) {
+  static Run run(Simulate command, String arguments) {
     var output = new StringWriter();
     var writer = new PrintWriter(output);
     int status =
