@@ -247,3 +247,4 @@ and the code that lost is in [experiments/](../experiments/README.md). [Bugs](bu
 - [The checks that changed with the records](checks-changed-with-the-records.md): what is looser now, and what would put it back.
 - [The checks that changed with the new store](checks-changed-with-the-new-store.md): the same after `9946d3e8`, and the promises that got weaker.
 - [The passes](passes-after-3cbd999b.md): their finds, the changed checks, what the fixes cost, and every last run.
+- [Putting checks back](putting-checks-back.md): tests that passed by their seed, and a verdict on each check that had been eased.
