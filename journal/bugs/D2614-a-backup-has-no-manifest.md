@@ -14,6 +14,8 @@
 
 **Cost.** A new question, which waits for version 10. After a recorded loss, each node without a seat reads one page of each such shard. A gap that a home has given up before the disk came back stays in `status` until `accept-loss`, although it is filled.
 
+**Before `finalize`** such a node returns only what it hands back if it becomes a spare, as in 0.1.0. So finalize first, if all nodes are upgraded. The first form of the fix held that back too, and a model's test on real nodes lost 36 posts where 0.1.0 lost 2. One condition now decides both. Without the hold, one run lost 10, all signalled; that difference was not traced.
+
 **The rest loses nothing that was confirmed.**
 
 - The promise is that a restored cluster has what was acknowledged before *its* backup. An older backup keeps that, and nothing in the folders says which one the operator meant.

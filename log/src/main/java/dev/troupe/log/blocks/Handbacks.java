@@ -166,7 +166,7 @@ final class Handbacks {
         noteAbsentHomes(shard);
         shard.noteSuspects();
         noteOnDisk(shard, shard.hasSuspects());
-        if (seats.hasUnacceptedLoss(shard.number) && seats.wasAwayAtTheLoss(shard.number)) {
+        if (seats.mustReturn(shard.number)) {
           continue; // The homes may have given up as lost what it has yet to return.
         }
         if (!shard.lastOffers.isEmpty()) {

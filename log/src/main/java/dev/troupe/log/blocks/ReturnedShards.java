@@ -69,9 +69,7 @@ public final class ReturnedShards {
   }
 
   private boolean isDue(int shard) {
-    return seats.areAllUpgraded()
-        && seats.hasUnacceptedLoss(shard)
-        && seats.wasAwayAtTheLoss(shard)
+    return seats.mustReturn(shard)
         && returnedFor.getOrDefault(shard, 0L) != seats.roster(shard).lostIn();
   }
 

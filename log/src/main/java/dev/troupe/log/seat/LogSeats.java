@@ -237,8 +237,14 @@ public final class LogSeats {
     return rosters.hasUnacceptedLoss(shard);
   }
 
-  /** Whether this node had no seat when the shard's last loss was recorded. */
-  public boolean wasAwayAtTheLoss(int shard) {
+  /**
+   * Whether this node is to give a shard all that it has of it: its loss is not accepted yet, this
+   * node had no seat when that was recorded, and all seats would understand.
+   */
+  public boolean mustReturn(int shard) {
+    if (!areAllUpgraded() || !hasUnacceptedLoss(shard)) {
+      return false;
+    }
     Group group = Objects.requireNonNull(view).group(shard);
     int place = group.places().indexOf(self.name());
     return place < 0 || group.taken().get(place) > roster(shard).lostIn();

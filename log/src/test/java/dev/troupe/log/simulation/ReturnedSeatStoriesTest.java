@@ -5,8 +5,11 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.view.Versions;
+import dev.troupe.cluster.view.View;
 import dev.troupe.log.runtime.HeldLog;
 import dev.troupe.log.runtime.LogService;
+import dev.troupe.log.seat.LogSeats;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,12 +52,21 @@ class ReturnedSeatStoriesTest extends RecordsStories {
     simulation.runFor(ofSeconds(30));
     third.start();
     simulation.runUntil(ofSeconds(30), () -> isReturning(third));
+    assertThat(mustReturnIn(Versions.NEWEST, third)).isTrue();
+    assertThat(mustReturnIn(9, third)).as("so that it hands back as a spare then").isFalse();
     simulation.runUntil(ofSeconds(30), () -> !isReturning(third));
     SavingNode.acceptAnyLoss(simulation);
     simulation.runFor(ofSeconds(10));
 
     third.kill();
     assertThat(read(operator, open(operator, ID).tip())).isEqualTo(numbers(1, POSTS));
+  }
+
+  private static boolean mustReturnIn(int version, Machine machine) {
+    View view = machine.node().view().orElseThrow();
+    var seats = new LogSeats(machine.node().id(), () -> {});
+    seats.onView(view.speaking(version));
+    return seats.mustReturn(view.shardOf("room/" + ID));
   }
 
   private static boolean isReturning(Machine machine) {
