@@ -6,6 +6,6 @@
 
 **Cause.** While most voters can prove themselves, the moved nodes are admitted at once as old folders, and their seats record the loss. `adoptLastStart` does nothing after that.
 
-**Why it is open.** No fix has been tried. A seat that still waits for an operator should not record a loss.
+**Why it is open.** No fix has been tried. A seat that still waits for an operator should not record a loss. By then the moved nodes have been admitted as old folders, so either the view must take a loss back, or membership must keep back just that start whose admission would make one. Both need membership to know which seats have merged, and a mistake in either hides a real loss.
 
 **Test.** `OpenBugsTest#someVolumesThatHaveMovedKeepTheirEpochs` is marked. It runs the case `open/moved-comes-too-late` on real nodes.

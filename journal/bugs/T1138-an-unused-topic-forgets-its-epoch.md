@@ -6,7 +6,7 @@
 
 **Cause.** A topic in memory with no entity, no subscriber and no retained message is released, and its epoch and last offset go with it.
 
-**Fix.** None, and none was tried. To keep them takes memory for every topic that ever existed, or a write to disk for each release, which a topic in memory is meant to do without.
+**Fix.** None, and none was tried. To keep them takes memory for every topic that ever existed, or a write to disk for each release, which a topic in memory is meant to do without. A bounded table of ended topics does not suffice by itself: the next owner may be another node, and must be sure that no epoch lay between. Only the seats' signatures prove that, and they go with the name. So the names would have to stay too, which moves the limit from minutes to hours and closes nothing.
 
 **Test.** `PlannedEventsTest#aReaderThatHasMissedNothingGetsNoGapAfterAPassivation`, marked. On real nodes, the case `clients/quiet-room-gives-a-gap`.
 

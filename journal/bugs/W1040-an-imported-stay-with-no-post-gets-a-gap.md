@@ -18,4 +18,4 @@
 
 **Cost.** A client without a cursor is told nothing of such a stay, so its session reads two empty pages at each sign-in. The gap remains with `--keep-posts 0` and after a restore, where a room cannot rule out that it had posts. An import that a removal has ended gets its gap without a read.
 
-**Still open.** `MissedStaysTest#norHasAnEmptyOneInARoomThatKeepsItsPostsInMemory` is marked.
+**Still open.** `MissedStaysTest#norHasAnEmptyOneInARoomThatKeepsItsPostsInMemory` is marked. Take one run in which such a room has a post and then loses its node, and another in which it has neither. An import wakes no room, so both leave the same record and an empty room, and the first is owed its gap.

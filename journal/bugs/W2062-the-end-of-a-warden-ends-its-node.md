@@ -10,4 +10,4 @@
 
 **Cost.** The node's sessions are held up until their records have been read again. 
 
-**Later.** Five such ends within a minute still ended the node. The limit is now 40, and the backoff grows to a second, so only a warden that keeps dying within half a second of its start ends it. Nothing paces its peers yet. The test is `LeasesTest#andAlsoManyWardensInARow`.
+**Later.** Five such ends within a minute still ended the node. The limit is now 40, and the backoff grows to a second, so only a warden that keeps dying within half a second of its start ends it. Nothing paces its peers yet. The test is `LeasesTest#andAlsoManyWardensInARow`, whose JVM ends with the limit of five.

@@ -8,6 +8,6 @@
 
 **Fix.** The header goes by the client's `live`, and says that a room without a node sleeps.
 
-**Test.** `DemoTest#aQuietRoomIsShownAsBackAfterItsNodeIsKilled`, and the case `versions/demo-waits-for-quiet-room`.
+**Test.** `DemoTest#aQuietRoomIsShownAsBackAfterItsNodeIsKilled`, which fails with the earlier page, and the case `versions/demo-waits-for-quiet-room`.
 
 **Cost.** None.
