@@ -8,7 +8,7 @@ Each ran with the seed of every `Simulation` shifted.
 
 | Test | Failed | Cause | Now |
 | --- | --- | --- | --- |
-| `SteadyStoriesTest#norDoesItOnDisksThatAreHalfAsFast` | 8 seeds of 60 | [D3180](bugs/D3180-a-new-index-of-expiry-silences-a-slow-disk.md) | The test is unchanged. Those eight seeds and twelve others pass |
+| `SteadyStoriesTest#norDoesItOnDisksThatAreHalfAsFast` | 8 seeds of 60 | [D3180](bugs/D3180-a-new-index-of-expiry-silences-a-slow-disk.md) | The test is unchanged. All 60 pass |
 | `SteadyStoriesTest#whenAllSeatsAreBehindCommitsAreNotSentToAllFive` | 4 of 12 | Mostly D3180. Also, a commit takes 3.0 requests, and 0.2 more for each time that one seat is silent and rightly replaced | It demands under 3.33 of twelve seeds together, for 3.4 of one |
 | The rest of `SteadyStoriesTest` | 0 of 8 | | Unchanged |
 | `SlowStoreTest` | 0 of 16 | Mended earlier | Unchanged |
@@ -53,7 +53,7 @@ Only the first was changed.
 | `seedsReplayExactlyInAnotherJvm` | **Mended.** It ran all scenarios as one test, and the runner takes a JVM in which no test ends for ten minutes for hung. Its threads showed it at work. `SeedsReplayTest` has a test for each scenario, with the same seeds |
 | `FaultRunTest` | It failed again at a load of 200, with nodes starved for 88% of their time: 15 writes took over 5 s, and the two that were read 5.1 and 5.2 s. That is [O4](bugs/O4-deadlines-are-missed-on-saturated-cores.md) |
 | `BusyNodeTest` on four cores | Its crowd takes the cores of the two nodes that are to watch it, as [R11](bugs/R11-a-busy-crowd-holds-up-idle-processes.md) infers. It needs eight |
-| `BenchTest#everyKindOfEventMayOverlap`, `RollingRestartTest` | One cause of each is mended: [W1671](bugs/W1671-a-signal-is-late-in-a-one-way-cut.md) and [R2120](bugs/R2120-a-drain-ends-before-a-returned-node-serves.md). The rest is not traced |
+| `BenchTest#everyKindOfEventMayOverlap`, `RollingRestartTest` | One cause of each is mended: [W1671](bugs/W1671-a-signal-is-late-in-a-one-way-cut.md) and [R2120](bugs/R2120-a-drain-ends-before-a-returned-node-serves.md). The first failed again at a load of 200, where one JVM took two minutes to start. The rest is not traced |
 | `IsolationTest`, `CrowdOfOffersTest`, `SlowCrowdTest`, `JoinInACutTest`, `PostInAPauseTest` | Not traced |
 
 ## The planted bugs

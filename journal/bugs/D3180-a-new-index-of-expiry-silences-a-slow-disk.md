@@ -10,7 +10,7 @@
 
 | | Before | After |
 | --- | --- | --- |
-| The eight seeds above, and twelve others, that fail the first story | 8 | 0 |
+| Seeds of 60 that fail the first story | 8 | 0 |
 | Requests a commit in the second story | 3.00 to 3.63 | 3.00 to 3.35 |
 
 **Tried first, and not kept.**
