@@ -68,4 +68,20 @@ A node runs 64 requests at once, and 16 for other nodes. A body may have 16 MiB,
 
 ## The test
 
-`verify/cases/run . limits/every-request-at-its-greatest` sends each request of the first three tables from up to 800 callers to one of three nodes. It found [W3091](bugs/W3091-pages-of-members-end-a-node.md).
+`verify/cases/run . limits/every-request-at-its-greatest` sends each request of the first three tables from up to 800 callers to one of three nodes. It found [W3091](bugs/W3091-pages-of-members-end-a-node.md). The suite does not run it, since it takes over four minutes on eight cores.
+
+| Heap | Result, with that mended |
+| --- | --- |
+| 2 GB | It passes, in one run |
+| 256 MB | One run passed all but the last request, and was then cut off by its time limit. Another passed the last seven |
+
+Bystanders' posts were accepted beside each request, but not every one of them. While 800 callers posted, edited, deleted or sent signals, the door refused up to 27 in a few seconds as `overloaded`. Posts and edits to a room of 800 readers also made the node interrupt its clients. The door does not tell whose requests fill the node. The library's requests have no such case.
+
+`limits/costs-follow-the-answer` times four requests at ten times the data. These are the medians of one run, in milliseconds:
+
+| Request | Data | Once | Ten times | The first, at ten times |
+| --- | --- | --- | --- | --- |
+| An unread count beside an edit | 1,000 unread posts of 2 kB | 8.9 | 9.7 | 190 |
+| A page of members, after a join | 8,000 members | 12.7 | 13.5 | 138 |
+| A page of history after an erasure | 8,000 erased posts | 9.6 | 9.4 | 13 |
+| An edit in a long run | 8,000 posts | 8.5 | 8.4 | 7 |

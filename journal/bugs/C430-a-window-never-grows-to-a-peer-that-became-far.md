@@ -18,4 +18,6 @@ A longer delay was tried first, and showed what is left: a burst that 128 KB a r
 
 `WaitingInLineTest#aBurstToAPeerThatHasBecomeFarEndsNoStream` failed without that.
 
-**Its cost.** If the peer stalls just then, the window is too large until the next quicker answer.
+**That passed by its seed.** A model's review ran 24 seeds, and 7 failed: the window took four seconds to reach 400 KB, in each direction. So to a peer that is 300 ms away, a window that has run dry now grows fourfold at once, and shrinks by at most a quarter in each period. The test then passed for the seeds 1 to 24, of which the suite runs the first. From 200 ms on, the rule made the link of `SlowLinkTest` too fast for what that tests.
+
+**Its cost.** If the peer stalls just then, the window is too large until the next quicker answer. On a far link that is also narrow, a loss can be followed by four windows.

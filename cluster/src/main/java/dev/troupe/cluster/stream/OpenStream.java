@@ -392,6 +392,9 @@ final class OpenStream implements Stream {
     }
     long newestLiveFrame = outboxes[Lane.LIVE.ordinal()].newestFrame();
     boolean isProbe = isHeldUpByItsWindow();
+    if (isProbe) {
+      progress[Lane.LIVE.ordinal()].onRanDry(pings.quickest());
+    }
     carrier.write(new StreamControl.Status(++stamp, peersStamp, received, newestLiveFrame));
     for (Lane lane : LANES) {
       outboxes[lane.ordinal()].take(

@@ -21,6 +21,7 @@ final class Progress {
   private static final long SMALL_WINDOW_BYTES = 128 << 10;
 
   private static final long PERIOD = 250 * Timing.MILLISECOND;
+  private static final long FAR = 300 * Timing.MILLISECOND;
   private static final long LOWEST_MARK_BYTES = 1 << 20;
   private static final int WINDOWS_TO_THE_MARK = 4;
 
@@ -56,6 +57,16 @@ final class Progress {
     leastWindow = Math.clamp(2 * bytes, SMALLEST_WINDOW_BYTES, SMALL_WINDOW_BYTES);
   }
 
+  /**
+   * All that was under way has been acknowledged, while more waits. So the link has room, and to a
+   * far peer the window must not take several periods to find that out.
+   */
+  void onRanDry(long roundTrip) {
+    if (roundTrip >= FAR) {
+      bytesInLastPeriod = Math.max(bytesInLastPeriod, Math.min(4 * window(), largestWindow));
+    }
+  }
+
   /** A backlog that drains well before {@link #isLate}, for senders to stay under. Any thread. */
   long mark() {
     return mark;
@@ -65,8 +76,10 @@ final class Progress {
     long period = Math.max(PERIOD, 3 * roundTrip);
     long position = outbox.acknowledged();
     if (now - periodStart >= period) {
-      bytesInLastPeriod =
+      long bytes =
           (position - positionAtPeriodStart) * (period / 1000) / ((now - periodStart) / 1000);
+      // To win a far peer's window back after a lull would take seconds.
+      bytesInLastPeriod = roundTrip >= FAR ? Math.max(bytes, bytesInLastPeriod / 4 * 3) : bytes;
       positionAtPeriodStart = position;
       periodStart = now;
     }
