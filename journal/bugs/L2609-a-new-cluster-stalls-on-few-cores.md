@@ -18,6 +18,8 @@ A later trace of that case counted classes and CPU. A node had loaded about 11,5
 
 **Still open.** On one core the case had failed 7 and 10 of its first ten users. It now failed 0, 0, 1 and 5 in four runs, so `OpenBugsTest#aNewClusterOnOneCoreTakesItsFirstJoins` stays marked. A node still loaded 1,160 classes for them: the JSON library's, a post's, and a clerk's where no rehearsal had run one. The idle nodes' cost is flat: heartbeats in code that is not compiled yet.
 
+Without its retry, `ServersHeapTest` has once had its first join unconfirmed, on a machine with seven runnable threads for each core.
+
 Four joins for each node and a first use of the JSON library were tried. All ten users then failed, three times, but other tests ran beside those. It showed no gain, and was not kept. A post of the node's own would have to be hidden from every hook.
 
 **What it does not change.** `Node.isReady` knows nothing of an application's code, which the AOT cache warms. The fault runs begin their whole load before their nodes are ready, and on three cores those are then starved.

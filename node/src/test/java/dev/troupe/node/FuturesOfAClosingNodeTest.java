@@ -189,6 +189,7 @@ class FuturesOfAClosingNodeTest {
             mute,
             request,
             List.of("element"),
+            Set.of(),
             new Key("publisher", "id"),
             new Position(7, 1),
             Placement.BY_LOAD,
