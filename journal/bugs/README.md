@@ -611,6 +611,8 @@ Those marked *open* are not, or not wholly, fixed.
 - [C921](C921-an-added-value-class-makes-a-record-unreadable.md). An added value class makes a Java record's values unreadable
 - [N930](N930-a-long-move-shuts-registered-names.md). In a long move, an entity's registered names take no messages (*open*)
 - [N3030](N3030-a-message-waits-for-a-long-poll.md). In a move, a message waits over 15 seconds for a long poll (*open*)
+- [N3031](N3031-an-inheritance-overflows-its-heir.md). Inherited mail overflows its successor, or a bystander
+- [N3032](N3032-a-next-owner-that-exits-drops-mail.md). An orderly stop of the next owner loses the mail of a long move
 - [L931](L931-sign-ins-are-slow-after-lost-packets.md). Sign-ins are slow long after packets were lost (*open*)
 - [N950](N950-a-rival-costs-a-holder-its-name.md). A rival that is cut off costs a holder its registered name
 - [D951](D951-spring-closes-the-node-under-running-jobs.md). Spring closes the node under running jobs

@@ -28,8 +28,6 @@ final class EntityDeparture implements Phase {
     CLOSING
   }
 
-  private static final int INHERITS_SINCE_VERSION = 10;
-
   private final EntityHost entityHost;
   private final Activation activation;
   private final Shutdown shutdown;
@@ -131,7 +129,7 @@ final class EntityDeparture implements Phase {
   /** Whether a successor could take the messages that the process leaves unhandled. */
   boolean mayPassMailOn() {
     return isMove()
-        && entityHost.rpc.view().version() >= INHERITS_SINCE_VERSION
+        && entityHost.inheritances.areSpoken()
         && (!entityHost.isClosing() || chooseNextOwner() != null);
   }
 

@@ -27,6 +27,8 @@ final class EntityHandoff implements Succession {
   /** The number of the successor's pid, once it is ready. It is 0 if that inherits nothing. */
   long successor;
 
+  boolean isNextOwnerClosing;
+
   private Runnable whenSettled = () -> {};
 
   EntityHandoff(Activation activation, NodeId nextOwner) {

@@ -151,6 +151,7 @@ public final class EntityHost {
     closing = true;
     closingTimeout = timeout;
     stopHosting();
+    successions.hastenPredecessors();
     activations().forEach(activation -> rpc.soon(() -> closeIfRunning(activation, timeout)));
   }
 
@@ -228,6 +229,8 @@ public final class EntityHost {
           successions.onExpect(asker, name, kinds.get(Keys.kind(name)));
       case NamesQuestion.AwaitName(String name, long successor) ->
           successions.onAwaitName(asker, name, successor);
+      case NamesQuestion.MakeRoom request -> asker.reply(successions.makeRoom(request));
+      case NamesQuestion.Hasten(String name) -> successions.onHasten(asker.node(), name);
       case NamesQuestion.IsCalm(long view) ->
           asker.reply(calm.isSeenHere(view) ? Plain.YES : Plain.NO);
       case NamesQuestion.AwaitStarts _ -> ledgerClient.afterStarts(() -> asker.reply(Plain.YES));

@@ -34,13 +34,15 @@ public interface EntityProcess extends Occupant {
 
   /** What was sent by name to a worker that has been cut short. Use it once that is dead. */
   interface Estate {
-    boolean isEmpty();
+    /** What it weighs in a mailbox, which is 0 if there is none. */
+    long bytes();
 
     /**
-     * Delivers it to a successor that has not started. {@code then} runs as a step of the protocol,
-     * once all is in that mailbox or the stream to its node has ended.
+     * Delivers it to a successor that has not started, from the oldest message on and as far as
+     * {@code room} goes. {@code then} runs as a step of the protocol, once all is in that mailbox
+     * or the stream to its node has ended.
      */
-    void giveTo(NodeId node, long successor, Runnable then);
+    void giveTo(NodeId node, long successor, long room, Runnable then);
   }
 
   /** The names that it has registered, or is asking for. */
@@ -84,6 +86,9 @@ public interface EntityProcess extends Occupant {
 
   /** See {@link dev.troupe.process.spi.HostingEngine#cutShort}. */
   Estate cutShort(Reason reason);
+
+  /** See {@link dev.troupe.process.spi.HostingEngine#roomInMailboxes}. */
+  long roomOnItsNode();
 
   /** See {@link dev.troupe.process.spi.HostingEngine#workOf}. */
   int work();

@@ -2,7 +2,10 @@ package dev.troupe.names.keeping;
 
 import dev.troupe.names.keeping.EntityProcess.Estate;
 import dev.troupe.names.rpc.NamesTiming;
+import dev.troupe.names.wire.NamesAnswer;
+import dev.troupe.names.wire.NamesQuestion;
 import dev.troupe.process.NodeId;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,8 @@ import org.slf4j.LoggerFactory;
  */
 final class Inheritances {
   private static final Logger LOG = LoggerFactory.getLogger(Inheritances.class);
+
+  private static final int SINCE_VERSION = 10;
 
   private static final class Inheritance {
     final Estate estate;
@@ -42,6 +47,11 @@ final class Inheritances {
     return open.isEmpty();
   }
 
+  /** Whether every node knows of them. */
+  boolean areSpoken() {
+    return entityHost.rpc.view().version() >= SINCE_VERSION;
+  }
+
   void add(Activation activation, Estate estate) {
     open.put(activation, new Inheritance(estate));
   }
@@ -60,7 +70,7 @@ final class Inheritances {
     if (open.isEmpty() || !(open.get(activation) instanceof Inheritance it)) {
       return false;
     }
-    boolean waits = !it.estate.isEmpty() && proceed(activation, it, askAgain);
+    boolean waits = it.estate.bytes() > 0 && proceed(activation, it, askAgain);
     if (!waits) {
       open.remove(activation);
     }
@@ -81,29 +91,74 @@ final class Inheritances {
     if (heir == it.givenTo) {
       return !it.hasArrived;
     }
-    switch (heir) {
-      case Successor local -> give(it, heir, entityHost.rpc.self(), local.number(), askAgain);
-      case EntityHandoff handOver when handOver.successor == 0 -> {
-        return giveUp(activation);
-      }
-      case EntityHandoff remote -> give(it, heir, remote.nextOwner, remote.successor, askAgain);
+    if (heir instanceof EntityHandoff handOver && handOver.successor == 0) {
+      return giveUp(activation);
     }
+    it.givenTo = heir;
+    it.hasArrived = false;
+    new Delivery(activation, it, heir, askAgain).askForRoom();
     return true;
   }
 
-  private static void give(
-      Inheritance it, Succession heir, NodeId node, long successor, Runnable then) {
-    it.givenTo = heir;
-    it.hasArrived = false;
-    it.estate.giveTo(
-        node,
-        successor,
-        () -> {
-          if (it.givenTo == heir) {
-            it.hasArrived = true;
-            then.run();
-          }
-        });
+  /** To one successor. It is given up when that is no longer the activation's. */
+  private final class Delivery {
+    private final Activation activation;
+    private final Inheritance inheritance;
+    private final Succession heir;
+    private final Runnable then;
+    private final long began = entityHost.rpc.now();
+
+    Delivery(Activation activation, Inheritance inheritance, Succession heir, Runnable then) {
+      this.activation = activation;
+      this.inheritance = inheritance;
+      this.heir = heir;
+      this.then = then;
+    }
+
+    void askForRoom() {
+      if (activation.succession != heir) {
+        return;
+      }
+      boolean isShort =
+          entityHost.isClosing() || (heir instanceof EntityHandoff it && it.isNextOwnerClosing);
+      Duration patience = isShort ? NamesTiming.FOR_ROOM_IN_A_CLOSE : NamesTiming.FOR_ROOM;
+      boolean takesLess = entityHost.rpc.now() - began >= patience.toNanos();
+      var request =
+          new NamesQuestion.MakeRoom(activation.name(), inheritance.estate.bytes(), takesLess);
+      entityHost.rpc.ask(node(), request, answer -> onAnswer(answer, takesLess));
+    }
+
+    private void onAnswer(NamesAnswer answer, boolean wasLast) {
+      if (activation.succession != heir) {
+        return;
+      }
+      if (answer instanceof NamesAnswer.Room(long bytes)) {
+        inheritance.estate.giveTo(node(), successor(), bytes, this::onArrived);
+      } else if (wasLast) {
+        var _ = giveUp(activation);
+        onArrived();
+      } else {
+        entityHost.rpc.after(NamesTiming.SUCCESSOR, this::askForRoom);
+      }
+    }
+
+    private void onArrived() {
+      if (activation.succession == heir) {
+        inheritance.hasArrived = true;
+        then.run();
+      }
+    }
+
+    private NodeId node() {
+      return heir instanceof EntityHandoff remote ? remote.nextOwner : entityHost.rpc.self();
+    }
+
+    private long successor() {
+      return switch (heir) {
+        case Successor local -> local.number();
+        case EntityHandoff remote -> remote.successor;
+      };
+    }
   }
 
   /** A next owner may refuse, or be lost. A pause follows each search that has led to nothing. */

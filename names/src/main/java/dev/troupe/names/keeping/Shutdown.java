@@ -73,6 +73,9 @@ final class Shutdown {
 
   private long committedAt;
 
+  /** When it is cut short, however well it gets on. */
+  private long endsAt = Long.MAX_VALUE;
+
   /** What {@link EntityProcess#handled} will be once the work that it had at first is done. */
   private int endOfFirstBacklog;
 
@@ -167,6 +170,11 @@ final class Shutdown {
     if (hurryTimer == null) {
       letInIfHurried();
     }
+  }
+
+  /** Its successor's node is closing. */
+  void hasten() {
+    endsAt = Math.min(endsAt, rpc.now() + NamesTiming.HASTENED.toNanos());
   }
 
   void onDeath() {
@@ -328,7 +336,8 @@ final class Shutdown {
     }
     long stalled = progress.stalledFor(now);
     long allowed = isClosing ? Math.min(timeout, NamesTiming.WORK_IN_A_CLOSE.toNanos()) : timeout;
-    if (state == State.COMMITTED && stalled >= allowed && now - committedAt >= allowed / 2) {
+    boolean isOverdue = stalled >= allowed && now - committedAt >= allowed / 2;
+    if (state == State.COMMITTED && (isOverdue || (now >= endsAt && !worker.isInStopHook()))) {
       cutShort(worker);
       return;
     }

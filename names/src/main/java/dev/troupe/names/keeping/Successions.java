@@ -4,6 +4,7 @@ import dev.troupe.names.keeping.KeptName.Summons;
 import dev.troupe.names.lock.LockHolder;
 import dev.troupe.names.rpc.Asker;
 import dev.troupe.names.rpc.NamesTiming;
+import dev.troupe.names.wire.NamesAnswer;
 import dev.troupe.names.wire.NamesAnswer.Plain;
 import dev.troupe.names.wire.NamesQuestion;
 import dev.troupe.names.wire.NamesQuestion.Parting;
@@ -32,6 +33,9 @@ final class Successions {
 
   /** The next owners that still need this node. */
   private int handOvers;
+
+  /** The room that is set aside for all of the successors here. */
+  private long roomSetAside;
 
   Successions(EntityHost entityHost) {
     this.entityHost = entityHost;
@@ -98,6 +102,7 @@ final class Successions {
     Runnable claim = entityHost.directory.admitLater(activation);
     Successor successor = makeSuccessor(activation);
     successor.isOffered = false;
+    successor.origin = origin.node();
     entityHost.rpc.ask(
         origin.node(),
         new NamesQuestion.AwaitName(name, successor.number()),
@@ -128,6 +133,48 @@ final class Successions {
     }
   }
 
+  /**
+   * Answers {@link NamesQuestion.MakeRoom}. A successor works nothing off until it has all, so
+   * inheritances that each had a part of the room would wait for each other.
+   */
+  NamesAnswer makeRoom(NamesQuestion.MakeRoom request) {
+    if (!(entityHost.directory.get(request.name()) instanceof Activation activation
+        && activation.succession instanceof Successor successor)) {
+      return Plain.NO;
+    }
+    long free = Math.max(0, successor.roomOnItsNode() - roomSetAside);
+    if (free < request.bytes() && !request.takeLess()) {
+      return Plain.BUSY;
+    }
+    long granted = Math.min(free, request.bytes());
+    successor.roomSetAside += granted;
+    roomSetAside += granted;
+    return new NamesAnswer.Room(granted);
+  }
+
+  /** This node closes. A successor's mail would be lost here, while the run before it goes on. */
+  void hastenPredecessors() {
+    if (open > 0 && entityHost.inheritances.areSpoken()) {
+      for (Activation activation : entityHost.activations().toList()) {
+        if (activation.succession instanceof Successor it && it.origin instanceof NodeId origin) {
+          entityHost.rpc.tell(origin, new NamesQuestion.Hasten(activation.name()));
+        }
+      }
+    }
+  }
+
+  /** Takes a {@link NamesQuestion.Hasten}. */
+  void onHasten(NodeId nextOwner, String name) {
+    if (entityHost.directory.get(name) instanceof Activation activation
+        && activation.succession instanceof EntityHandoff handOver
+        && handOver.nextOwner.equals(nextOwner)) {
+      handOver.isNextOwnerClosing = true;
+      if (activation.phase instanceof EntityDeparture departure && departure.mayPassMailOn()) {
+        departure.shutdown().hasten();
+      }
+    }
+  }
+
   /** Takes the activation's successor in order to start it. */
   @Nullable Successor take(Activation activation) {
     assert !(activation.succession instanceof EntityHandoff)
@@ -136,15 +183,22 @@ final class Successions {
       return null;
     }
     activation.succession = null;
-    open--;
+    onOver(successor);
     return successor;
+  }
+
+  private void onOver(Successor successor) {
+    open--;
+    roomSetAside -= successor.roomSetAside;
   }
 
   /** Ends the activation's successor, if it has one on any node. */
   void abandon(KeptName activation, Reason reason) {
     if (activation.succession instanceof Succession succession) {
       activation.succession = null;
-      open -= succession instanceof Successor ? 1 : 0;
+      if (succession instanceof Successor successor) {
+        onOver(successor);
+      }
       succession.abandon(reason);
     }
   }

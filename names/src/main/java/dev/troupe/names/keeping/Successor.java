@@ -24,6 +24,12 @@ final class Successor implements Succession {
   /** False while it is not sure to be wanted, so that senders keep their mail. */
   boolean isOffered = true;
 
+  /** The node of the run before it, if that is another. */
+  @Nullable NodeId origin;
+
+  /** How much of this node's mailboxes is set aside for what it inherits. */
+  long roomSetAside;
+
   Successor(Activation activation) {
     this.activation = activation;
     next = activation.kind.factory.prepare(activation.name());
@@ -35,6 +41,10 @@ final class Successor implements Succession {
       next = activation.kind.factory.prepare(activation.name());
     }
     return next.worker();
+  }
+
+  long roomOnItsNode() {
+    return worker().roomOnItsNode();
   }
 
   long number() {

@@ -28,6 +28,15 @@ public final class NamesTiming {
   /** The longest stop timeout on a node that closes, which must still pass unhandled mail on. */
   public static final Duration WORK_IN_A_CLOSE = Duration.ofSeconds(30);
 
+  /** What a process that moves has left once its next owner closes, which must pass its mail on. */
+  public static final Duration HASTENED = Duration.ofSeconds(5);
+
+  /** How long unhandled mail waits for room on its next node. Then what fits is passed on. */
+  public static final Duration FOR_ROOM = Duration.ofSeconds(30);
+
+  /** The same if either node closes. */
+  public static final Duration FOR_ROOM_IN_A_CLOSE = Duration.ofSeconds(3);
+
   /** How long a message waits for an entity: for a node to be lost, and then its next owner. */
   public static final Duration ENTITY_LOOK_UP = Duration.ofSeconds(10);
 

@@ -16,11 +16,12 @@ final class EstateOfARun implements EntityProcess.Estate {
   private static final Logger LOG = LoggerFactory.getLogger(EstateOfARun.class);
   private static final int SLICE_BYTES = 512 << 10;
 
-  /** About what a frame adds to its message. */
-  private static final int FRAME_BYTES = 32;
+  /** About what a frame or a mailbox adds to a message. */
+  private static final int OVERHEAD_BYTES = 32;
 
   private final KeptRun run;
   private final Supplier<List<UnhandledMessage>> mail;
+  private long bytes;
 
   EstateOfARun(KeptRun run, Supplier<List<UnhandledMessage>> mail) {
     this.run = run;
@@ -28,22 +29,44 @@ final class EstateOfARun implements EntityProcess.Estate {
   }
 
   @Override
-  public boolean isEmpty() {
-    return mail.get().isEmpty();
+  public long bytes() {
+    if (bytes == 0) {
+      bytes = mail.get().stream().mapToLong(EstateOfARun::weigh).sum();
+    }
+    return bytes;
   }
 
   @Override
   @SuppressWarnings("unchecked") // The successor takes what its predecessor did.
-  public void giveTo(NodeId node, long successor, Runnable then) {
+  public void giveTo(NodeId node, long successor, long room, Runnable then) {
     var heir = (AnyPid<Object>) AnyPid.of(run.client.transit.pids().apply(node, successor));
-    Iterator<UnhandledMessage> rest = mail.get().iterator();
+    Iterator<UnhandledMessage> rest = within(room).iterator();
     heir.onLinksTurn(() -> sendSlice(heir, rest, then));
   }
 
+  private List<UnhandledMessage> within(long room) {
+    List<UnhandledMessage> all = mail.get();
+    int count = 0;
+    for (long left = room; count < all.size() && weigh(all.get(count)) <= left; count++) {
+      left -= weigh(all.get(count));
+    }
+    if (count < all.size()) {
+      LOG.error(
+          "{} unhandled messages of {} are lost, since the mailboxes of its next node are full",
+          all.size() - count,
+          run.name);
+    }
+    return all.subList(0, count);
+  }
+
+  private static long weigh(UnhandledMessage message) {
+    return (long) message.bytes() + OVERHEAD_BYTES;
+  }
+
   private void sendSlice(AnyPid<Object> heir, Iterator<UnhandledMessage> rest, Runnable then) {
-    for (long bytes = 0; bytes < SLICE_BYTES && rest.hasNext(); ) {
+    for (long sent = 0; sent < SLICE_BYTES && rest.hasNext(); ) {
       UnhandledMessage next = rest.next();
-      bytes += next.bytes() + FRAME_BYTES;
+      sent += weigh(next);
       try {
         heir.deliverAs(Addressing.INHERITED, run.number(), next.message(), next.bytes());
       } catch (RuntimeException unfit) {

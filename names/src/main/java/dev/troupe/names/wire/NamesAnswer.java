@@ -108,6 +108,9 @@ public sealed interface NamesAnswer {
   /** Names in their order, or none if there are no more. */
   record Listed(List<String> names) implements NamesAnswer {}
 
+  /** So much has been set aside for a successor's inheritance. */
+  record Room(long bytes) implements NamesAnswer {}
+
   /** A replica's fencing token. */
   record Token(long value) implements NamesAnswer {}
 

@@ -94,6 +94,15 @@ public sealed interface NamesQuestion {
    */
   record AwaitName(String name, long successor) implements ToKeeper {}
 
+  /**
+   * Your successor is to inherit mail of this weight. Set that much room aside until it starts, or
+   * else none. If I {@code takeLess}, set aside what there is.
+   */
+  record MakeRoom(String name, long bytes, boolean takeLess) implements ToKeeper {}
+
+  /** I have the successor, and am closing. Cut your process short, so that its mail can move on. */
+  record Hasten(String name) implements ToKeeper {}
+
   /** These are the kinds that I will host from now on. Send me none while I cannot claim. */
   record Offer(List<Load> kinds, boolean canClaim) implements ToKeeper {}
 

@@ -29,7 +29,8 @@ class InheritedMailTest {
     HANGS,
     LOOPS,
     POSTPONES,
-    POLLS_AND_POSTPONES
+    POLLS_AND_POSTPONES,
+    TOILS
   }
 
   sealed interface Mail {}
@@ -53,6 +54,7 @@ class InheritedMailTest {
           });
   private String kind = "clerk";
   private String load = "";
+  private Duration perJob = Duration.ZERO;
   private int sent;
   private int queries;
 
@@ -140,6 +142,68 @@ class InheritedMailTest {
     assertAllDoneInOrder();
   }
 
+  /** N3032. The run gets on well, so nothing else would end it before that node exits. */
+  @Test
+  void aNextOwnerThatClosesLosesNoMail() {
+    startWithJobs(Trouble.TOILS, 0, 0);
+    for (int second = 0; second < 200; second++) {
+      clerk(0).send(new Begin(Trouble.TOILS));
+      send(0, 1, Duration.ZERO);
+    }
+    leave("move");
+    for (int second = 0; second < 20; second++) {
+      send(0, 3, ofSeconds(1));
+    }
+
+    var stopped = cluster.node(2).stopKeptProcesses();
+    for (int second = 0; second < 40 && !stopped.isDone(); second++) {
+      send(0, 3, ofSeconds(1));
+    }
+    cluster.machine(2).kill();
+    cluster.simulation().runFor(ofSeconds(200));
+
+    assertAllDoneInOrder();
+  }
+
+  /** N3031. The two mailboxes together are past the limit and its greatest overdraft. */
+  @Test
+  void anInheritanceDoesNotOverflowItsSuccessor() {
+    load = "x".repeat(1 << 20);
+    startWithJobs(Trouble.POSTPONES, 1, 120);
+    leave("move");
+    cluster.simulation().runFor(ofSeconds(16));
+    for (int job = 0; job < 90; job++) {
+      var next = new Job(sent++, load);
+      var _ = cluster.spawn(2, _ -> clerk(2).send(next)); // A heavy sender is held back.
+      cluster.simulation().runFor(ofMillis(20));
+    }
+    cluster.simulation().runFor(ofSeconds(25));
+
+    assertAllDoneInOrder();
+  }
+
+  /** N3031. Their mail together is nearly twice the budget of the node that they all move to. */
+  @Test
+  void inheritancesTakeTurnsAtTheRoomOfTheirNode() {
+    String heavy = "x".repeat(1 << 20);
+    perJob = ofMillis(100);
+    for (int node : List.of(0, 1, 3, 4)) {
+      Kept<Mail> clerk = cluster.node(node).kept(kind, "" + node);
+      cluster.await(clerk.start(Placement.on("n" + node)));
+      clerk.send(new Begin(Trouble.HANGS));
+      cluster.simulation().runFor(ofMillis(10));
+      IntStream.range(0, 120).forEach(job -> clerk.send(new Job(job, heavy)));
+    }
+    cluster.simulation().runFor(ofMillis(100));
+
+    for (int node : List.of(0, 1, 3, 4)) {
+      var _ = cluster.node(node).kept(kind, "" + node).moveTo("n2");
+    }
+    cluster.simulation().runFor(ofSeconds(80));
+
+    assertThat(done.size()).isEqualTo(4 * 120);
+  }
+
   @Test
   void inheritedMailIsInheritedAgain() {
     startWithJobs(Trouble.HANGS, 0, 5);
@@ -210,7 +274,12 @@ class InheritedMailTest {
       switch (mail) {
         case Begin(Trouble trouble) -> begin(self, trouble);
         case Job _ when isBusy -> self.postpone();
-        case Job job -> done.add(job.number());
+        case Job job -> {
+          if (perJob.isPositive()) {
+            self.processes().sleep(perJob);
+          }
+          done.add(job.number());
+        }
         case Query _ -> queries++;
       }
     }
@@ -224,6 +293,10 @@ class InheritedMailTest {
           self.continueWith(new Begin(trouble));
         }
         case POSTPONES -> {}
+        case TOILS -> {
+          isBusy = false;
+          self.processes().sleep(ofSeconds(1));
+        }
         case POLLS_AND_POSTPONES -> self.onComplete(Delay.of(self, 100), _ -> begin(self, trouble));
       }
     }

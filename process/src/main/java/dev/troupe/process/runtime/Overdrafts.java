@@ -13,7 +13,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>Invariant: a mailbox's overdraft is no more than the messages that were announced for it, and
  * weighs 128 MiB or a quarter of the node's budget at most. It shrinks as the mailbox empties, and
  * ends once that is below its high mark. A process that {@linkplain Attachment#awaitsStart awaits
- * its start} has that most unannounced. The node's budget counts these messages like any others.
+ * its start} has that most unannounced, and on top of it whatever it inherits. The node's budget
+ * counts these messages like any others.
  */
 final class Overdrafts {
   private static final long MOST_BYTES = 128 << 20;
@@ -41,6 +42,9 @@ final class Overdrafts {
   /** Changed only under this object's lock. */
   private final Map<Mailbox<?>, Account> accounts = new ConcurrentHashMap<>();
 
+  /** The weight of what unstarted processes have inherited. Changed under the same lock. */
+  private final Map<Mailbox<?>, Long> inherited = new ConcurrentHashMap<>();
+
   Overdrafts(EngineCore engine, long budgetBytes) {
     this.engine = engine;
     mostBytes = Math.min(MOST_BYTES, budgetBytes / 4);
@@ -53,37 +57,58 @@ final class Overdrafts {
     if (account.total().plus(asked).bytes > mostBytes) {
       return;
     }
-    if (accounts.isEmpty()) {
+    if (isUnused()) {
       reviewLater();
     }
     accounts.put(mailbox, new Account(account.older, account.recent.plus(asked)));
   }
 
-  /** Replaces a mailbox's overdraft with one for all that it holds now. */
-  synchronized void grantBacklog(Mailbox<?> mailbox) {
-    if (accounts.isEmpty()) {
+  /** A message of this weight, which had its place in a predecessor's mailbox, follows now. */
+  synchronized void inherit(Mailbox<?> mailbox, int bytes) {
+    if (isUnused()) {
       reviewLater();
     }
-    Amount held = new Amount(mailbox.backlog(), Math.min(mostBytes, mailbox.backlogBytes()));
+    inherited.merge(mailbox, (long) bytes, Long::sum);
+  }
+
+  /** Replaces a mailbox's overdraft with one for all that it holds now. */
+  synchronized void grantBacklog(Mailbox<?> mailbox) {
+    if (isUnused()) {
+      reviewLater();
+    }
+    Amount held = new Amount(mailbox.backlog(), Math.min(mostFor(mailbox), mailbox.backlogBytes()));
     accounts.put(mailbox, new Account(Amount.NONE, held));
   }
 
   /** Whether a mailbox may be past its limit by so much. */
   boolean covers(Mailbox<?> mailbox, long messages, long bytes) {
-    if (mailbox instanceof ProcessLifecycle<?> process
-        && process.attachments().stream().anyMatch(Attachment::awaitsStart)) {
-      return bytes <= mostBytes;
+    if (awaitsStart(mailbox)) {
+      return bytes <= mostFor(mailbox);
     }
     Amount granted = accounts.getOrDefault(mailbox, Account.NONE).total();
     return messages <= granted.messages && bytes <= granted.bytes;
   }
 
+  private long mostFor(Mailbox<?> mailbox) {
+    return mostBytes + inherited.getOrDefault(mailbox, 0L);
+  }
+
+  private static boolean awaitsStart(Mailbox<?> mailbox) {
+    return mailbox instanceof ProcessLifecycle<?> process
+        && process.attachments().stream().anyMatch(Attachment::awaitsStart);
+  }
+
+  private boolean isUnused() {
+    return accounts.isEmpty() && inherited.isEmpty();
+  }
+
   private synchronized void review() {
+    inherited.keySet().removeIf(mailbox -> !awaitsStart(mailbox));
     accounts.replaceAll(
         (mailbox, account) ->
             new Account(stillUsed(mailbox, account.older).plus(account.recent), Amount.NONE));
     accounts.values().removeIf(Account.NONE::equals);
-    if (!accounts.isEmpty()) {
+    if (!isUnused()) {
       reviewLater();
     }
   }

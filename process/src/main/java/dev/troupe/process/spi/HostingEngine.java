@@ -73,6 +73,9 @@ public interface HostingEngine extends MessagingEngine, Processes {
   /** How many it has handled, as an unsigned number that wraps around. It may be stale. */
   int handledBy(Pid<?> local);
 
+  /** How much more all mailboxes together can take before any process has to end for it. */
+  long roomInMailboxes();
+
   /** The weight of the messages that wait in all outboxes of this node. */
   long outboxBytes();
 

@@ -305,6 +305,11 @@ class TimingTest {
     assertThat(NodeTiming.LAST_STARTS).isGreaterThanOrEqualTo(State.WRITE_DEADLINE);
     assertThat(NodeTiming.STOP_ALL)
         .isGreaterThan(NamesTiming.WORK_IN_A_CLOSE.plus(NamesTiming.STOP_HOOK));
+    Duration toPassOn = NamesTiming.STOP_HOOK.plus(NamesTiming.FOR_ROOM_IN_A_CLOSE);
+    assertThat(NodeTiming.STOP_ALL)
+        .isGreaterThan(NamesTiming.WORK_IN_A_CLOSE.plus(toPassOn))
+        .isGreaterThan(
+            NamesTiming.HASTENED.plus(toPassOn).plus(NodeTiming.FINISH_WORK).plus(toPassOn));
     assertThat(NamesTiming.STOP_HOOK).isGreaterThan(ProcessTiming.LAST_STEPS);
     assertThat(NodeTiming.STOP_ALL)
         .isGreaterThan(NodeTiming.FINISH_WORK.plus(NamesTiming.STOP_HOOK).plus(LogTiming.COMMIT));
