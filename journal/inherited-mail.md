@@ -29,7 +29,7 @@ The reason stays `UNFINISHED` or `KILLED`. The job in hand may be lost, and a fa
 
 ## What it costs
 
-- A byte for each send by name to another node, and one read of a field before each handler. Neither was measured.
+- A byte for each send by name from a process to another node, and one read of a field before each handler. Neither was measured. At first a thread's sends had that byte too. The stream to a paused owner then filled after about 14,190 small posts, before the door's 14,336, and `DoorTest#itShutsBeforeTheOpenRequestsReachTheirBound` failed. Larger posts are still refused by the stream, and not by the door.
 - It needs wire version 10, so until `finalize` a move loses such mail as 0.1.0 did.
 - A closing node gives a stalled entity 30 s at most, whatever its stop timeout, so that the mail can cross before the exit.
 - If no node takes the mail within 10 s, as when all close, it is lost. That is logged, and so is a message that cannot be encoded, or for which the next node [has no room](bugs/N3031-an-inheritance-overflows-its-heir.md).

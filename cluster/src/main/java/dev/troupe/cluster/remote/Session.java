@@ -140,7 +140,7 @@ final class Session implements Receiver, HeldFrames.Owner {
     } else {
       long first = addresses.readVarint();
       Addressing addressing = Envelope.addressingOf(first);
-      long sender = addressing == Addressing.BY_PID ? first : addresses.readVarint();
+      long sender = Envelope.readSender(first, addresses);
       Decoded decoded = valueLength <= DECODED_AT_ONCE_BYTES ? decode(value, true, weight) : null;
       if (decoded != null && decoded.isBarePid()) {
         holdBarePid(addressing, sender, decoded);
