@@ -238,12 +238,15 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
     return copy;
   }
 
-  /** Gives what puts back all that is synced by now. Its machine must be stopped then. */
-  public Runnable backUp() {
-    var backup = (LogDisk) copy();
+  /**
+   * Gives what puts back all that a machine has synced by now, on whatever disk it has then. It
+   * must be stopped for that.
+   */
+  public static Runnable backUp(Machine machine) {
+    var backup = (LogDisk) of(machine).copy();
     return () -> {
-      setAside();
-      copyFrom(backup);
+      of(machine).setAside();
+      of(machine).copyFrom(backup);
     };
   }
 

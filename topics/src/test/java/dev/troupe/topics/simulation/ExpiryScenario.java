@@ -341,7 +341,7 @@ public final class ExpiryScenario implements Scenario {
   private void backUp() {
     List<Runnable> back = new ArrayList<>();
     topics.forEach(topic -> back.add(topic.backUp()));
-    simulation.machines().forEach(machine -> back.add(LogDisk.of(machine).backUp()));
+    simulation.machines().forEach(machine -> back.add(LogDisk.backUp(machine)));
     simulation.after(ofSeconds(simulation.random().nextInt(0, 25)), () -> restore(back));
   }
 
