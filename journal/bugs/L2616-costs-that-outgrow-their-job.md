@@ -19,4 +19,6 @@ The case `limits/costs-follow-the-answer` times such requests on real nodes, at 
 
 **Cost.** A page of history that has only notices takes one more read of shared state. A note of about 50 bytes stays for each long stretch until its room is erased. A home's first count after its start reads all members. An erasure opens up to 512 rooms at once, where it opened 16.
 
+**Resident memory is not traced.** In soaks with heaps of 256 MB it rises by 3 to 5 MB a minute, outside the JVM's own account, while the live heap is level. Two ran on three cores beside other work, for 41 and 35 minutes. One node ended at 747 and 713 MB, where the manual allows 870. RocksDB's two caches of 128 MiB were the guess, and now follow the heap. But with 16 MiB each, memory rose nearly as fast, so that guess was wrong. `System.trim_native_heap` gave back 40 MB, and memory rose again. RocksDB's write buffers, of up to 256 MiB together, are the next suspect. No soak has run until it levelled off. Both had silences of over 5 s, and restarts of over two minutes, on their starved cores.
+
 **Mended earlier.** Large posts are [D2790](D2790-large-posts-are-written-ten-times.md). And 6,000 clients that stalled in a replay took a core, since each session looked 20 times a second whether there was room. It is now woken, and looks once a second. `StalledReplayTest` counts that: 40 looks in two seconds before.
