@@ -24,6 +24,7 @@ class DrainTest {
         Server.start(Node.builder().unsafeSingleCopy(), tokens, address, Limits.DEFAULT)) {
       server.node().awaitReady(PATIENCE);
       URI uri = server.gateway().uri();
+      Talker.awaitReady(uri);
       Talker ada = Talker.signIn(uri, tokens, "ada");
       Talker bob = Talker.connect(uri);
       assertThat(readiness(uri)).isEqualTo(200);
