@@ -48,7 +48,7 @@ and the code that lost is in [experiments/](../experiments/README.md). [Bugs](bu
 - [Moving seats](moving-seats.md): changing a group without losing its majority.
 - [Replacing a dead seat](replacing-a-dead-seat.md): it stops voting first, and stays only for its data.
 - [A machine vouches for its disk](a-machine-vouches-for-its-disk.md): a restart beside two dead nodes needs no operator, where shared memory proves that nothing was rolled back.
-- [Two dead, and three back](two-dead-and-three-back.md): nine loaded nodes need no operator, and what their first audits counted.
+- [Two dead, and three back](two-dead-and-three-back.md): nine loaded nodes need no operator, but fail their audit on two counts.
 - [Four of five after a power cut](four-of-five-after-a-power-cut.md): the absent disk counts as lost, and a restart needs ballots.
 - [Sick machines](sick-machines.md): resting by a majority's leave, detours around a cut, and leaving a bad link in a hurry.
 - [Handing over after a removal](handing-over-after-removal.md): a zone that was cut off for long took its writes with it.

@@ -115,7 +115,6 @@ public final class Explanations {
               || isCrashing(time, seat)
               || isOverloaded(time)
               || isDisrupted(entry, seat, time, cause);
-      case TWO_SEATS_SILENT -> latestFelt(time).isPresent();
       case NEW_EPOCH -> isDisrupted(entry, seat, time, cause) && mayHaveLostState(seat, time);
       case EVICTED -> seat.slow() || isOverloaded(time) || mayHaveLostState(seat, time);
       // The user has left and joined again without this client hearing of it. JoinAudit checks

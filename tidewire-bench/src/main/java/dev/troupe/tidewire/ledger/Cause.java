@@ -29,8 +29,6 @@ public enum Cause {
   /** The client's node was cut off or behind, and told it to try another. */
   SENT_AWAY,
   TIMEOUT,
-  /** A post timed out just as two of its room's seats were killed in silence. */
-  TWO_SEATS_SILENT,
   MAILBOX_OVERFLOW,
   /** A crash event made the process throw. */
   PLANNED_CRASH,

@@ -394,13 +394,6 @@ final class OpenPosts {
     post.setback = new Setback(true, before.inDoubt() || inDoubt, before.first(), before.cause());
   }
 
-  private Setback traced(Setback it, Draft post) {
-    return it.cause() == Cause.TIMEOUT
-            && new Replicas(stage).hasTwoSilentSeats(post.room(), post.due() / 1e6)
-        ? new Setback(it.delayed(), it.inDoubt(), it.first(), Cause.TWO_SEATS_SILENT)
-        : it;
-  }
-
   /** Enters a post, unless its client has taken it to another node. */
   private void conclude(OpenPost post, @Nullable Position accepted) {
     if (post.concluded) {
@@ -418,7 +411,7 @@ final class OpenPosts {
             draft.due(),
             stage.clock().micros(),
             post.lastAnswer,
-            traced(post.setback, draft),
+            post.setback,
             accepted == null ? 0 : accepted.epoch(),
             accepted == null ? 0 : accepted.offset());
     Departure leaving = departure;

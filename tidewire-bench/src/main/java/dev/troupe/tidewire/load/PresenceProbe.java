@@ -36,7 +36,7 @@ final class PresenceProbe {
 
   private final class Sample {
     private final Stage stage = crowd.stage();
-    private long from = stage.clock().micros();
+    private final long from = stage.clock().micros();
     private final int user;
     private final Entry.Seat seat;
     private final Pid<?> session;
@@ -61,7 +61,6 @@ final class PresenceProbe {
       long now = stage.clock().micros();
       if (!isCounted && stage.node().isAlive(session) && to - from < LONGEST_MICROS) {
         to = now;
-        from = new Replicas(stage).lacksAllHomes(user, now / 1e6) ? now : from;
         crowd.later(BETWEEN_LOOKS_MILLIS, this::look);
         return;
       }
