@@ -116,6 +116,10 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
   @Override
   public void check() {
     super.check();
+    failIfSpoilt();
+  }
+
+  private void failIfSpoilt() {
     if (isSpoilt) {
       throw new StorageException("some of the disk's bytes have changed", true, null);
     }
@@ -132,6 +136,7 @@ public final class LogDisk extends MemoryStorage implements SimulatedStore {
     return new SpiedSegments(super.segments()) {
       @Override
       public void write(int segment, int offset, ByteBuffer sectors) {
+        failIfSpoilt(); // The judges count nothing on such a disk, so it must confirm nothing.
         int bytes = sectors.remaining();
         super.write(segment, offset, sectors);
         journalBytesWritten += bytes;
