@@ -6,8 +6,8 @@
 
 **Cause.** Each link's long silence, end and return went through the whole table of relays.
 
-**Fix.** One pass runs at a time, and the next takes all the news that has come meanwhile (`Passes`).
+**Fix.** One pass runs at a time, and the next takes all the news that has come meanwhile (`TablePasses`).
 
-**Test.** `PassesTest#theLossOfAHundredLinksTakesTwoPasses`. It is of the new class, so the old code could not run it. That made one pass for each link.
+**Test.** `TablePassesTest#theLossOfAHundredLinksTakesTwoPasses`. It is of the new class, so the old code could not run it. That made one pass for each link.
 
 **Cost.** The relays of a second dead node are told after those of the first, and not in turn with them. A look at a relay takes a hash look-up.

@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RelayTable {
   private final DeliveryEngine engine;
-  private final Passes<Link, Relay> byLink;
-  private final Passes<NodeId, Relay> byLostNode;
-  private final Passes<Boolean, Relay> toAll;
+  private final TablePasses<Link, Relay> byLink;
+  private final TablePasses<NodeId, Relay> byLostNode;
+  private final TablePasses<Boolean, Relay> toAll;
   private final BriefLock lock = new BriefLock();
   private final AtomicInteger attempts = new AtomicInteger();
   private final Deque<Integer> freeSlots = new ArrayDeque<>();
@@ -190,7 +190,8 @@ public final class RelayTable {
     return relay -> relay.execute(date, () -> step.accept(relay));
   }
 
-  private <K> Passes<K, Relay> passes(WorkClass workClass, Function<Relay, @Nullable K> keyOf) {
-    return new Passes<>(task -> engine.execute(workClass, task), () -> slots, keyOf);
+  private <K> TablePasses<K, Relay> passes(
+      WorkClass workClass, Function<Relay, @Nullable K> keyOf) {
+    return new TablePasses<>(task -> engine.execute(workClass, task), () -> slots, keyOf);
   }
 }

@@ -10,13 +10,14 @@ import java.util.Queue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class PassesTest {
+class TablePassesTest {
   private static final int LINKS = 100;
   private static final int ITEMS = 100_000;
 
   private final Integer[] table = IntStream.range(0, ITEMS).boxed().toArray(Integer[]::new);
   private final Queue<Runnable> tasks = new ArrayDeque<>();
-  private final Passes<Integer, Integer> passes = new Passes<>(tasks::add, () -> table, this::link);
+  private final TablePasses<Integer, Integer> passes =
+      new TablePasses<>(tasks::add, () -> table, this::link);
   private int looks;
 
   /** T3154. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <K> tells which items a piece of news concerns
  */
-final class Passes<K, T> {
+final class TablePasses<K, T> {
   private static final int TOLD_IN_A_SLICE = 256;
 
   private final Executor workers;
@@ -29,7 +29,7 @@ final class Passes<K, T> {
   private int waitingSince = WorkDate.NONE;
   private boolean isPassing;
 
-  Passes(Executor workers, Supplier<@Nullable T[]> table, Function<T, @Nullable K> keyOf) {
+  TablePasses(Executor workers, Supplier<@Nullable T[]> table, Function<T, @Nullable K> keyOf) {
     this.workers = workers;
     this.table = table;
     this.keyOf = keyOf;
