@@ -1,6 +1,6 @@
 # Putting checks back
 
-After 0.1.0, some checks excused more than they once had, and some tests passed only by their seed. A model that had made none of those changes read each, and either put it back or found the old form wrong. Its own changes have had no separate review.
+After 0.1.0, some checks excused more than they once had, and some tests passed only by their seed. A model that had made none of those changes read each, and either put it back or found the old form wrong. A second model read most of its changes of existing tests, and asked for the limit on each seed below.
 
 ## Tests that passed by their seed
 
@@ -9,7 +9,7 @@ Each ran with the seed of every `Simulation` shifted.
 | Test | Failed | Cause | Now |
 | --- | --- | --- | --- |
 | `SteadyStoriesTest#norDoesItOnDisksThatAreHalfAsFast` | 8 seeds of 60 | [D3180](bugs/D3180-a-new-index-of-expiry-silences-a-slow-disk.md) | The test is unchanged. All 60 pass |
-| `SteadyStoriesTest#whenAllSeatsAreBehindCommitsAreNotSentToAllFive` | 4 of 12 | Mostly D3180. Also, a commit takes 3.0 requests, and 0.2 more for each time that one seat is silent and rightly replaced | It demands under 3.33 of twelve seeds together, for 3.4 of one |
+| `SteadyStoriesTest#whenAllSeatsAreBehindCommitsAreNotSentToAllFive` | 4 of 12 | Mostly D3180. Also, a commit takes 3.0 requests, and 0.2 more for each time that one seat is silent and rightly replaced | It demands under 3.33 of twelve seeds together and under 4 of each, for 3.4 of one |
 | The rest of `SteadyStoriesTest` | 0 of 8 | | Unchanged |
 | `SlowStoreTest` | 0 of 16 | Mended earlier | Unchanged |
 | `WaitingInLineTest` | 1 of 16, in `unlessThatMemberHoldsNoName` | A stream ended under the crowd, as in [C430](bugs/C430-a-window-never-grows-to-a-peer-that-became-far.md) | That case passes 24 seeds of 24 since C430's second fix. But that fix's own test, `aBurstToAPeerThatHasBecomeFarEndsNoStream`, then failed 7 of 24. In the one that was traced, the window took 4 s to grow to the backlog, and the stream ended |

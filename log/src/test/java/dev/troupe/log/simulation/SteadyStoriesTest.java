@@ -53,6 +53,7 @@ class SteadyStoriesTest extends BusyLogs {
       run.postWheneverStored(logs, 1_000, ofSeconds(20));
 
       assertThat(run.commits).as("seed %d", seed).hasSizeGreaterThan(4 * logs.size());
+      assertThat(run.requests).as("seed %d", seed).isLessThan(4 * run.commits.size());
       allRequests += run.requests;
       allCommits += run.commits.size();
       run.awaitCalm(logs);
