@@ -902,6 +902,9 @@ Those marked *open* are not, or not wholly, fixed.
 - [T3154](T3154-a-cut-searches-the-relays-for-each-link.md). A cut from a hundred nodes has the relays searched two hundred times
 - [O3155](O3155-a-starved-nodes-loop-stays-lent.md). A starved node's network stays with workers that wait for a core
 - [C3156](C3156-the-network-starts-a-thread-for-each-dial.md). In a cut, the network's thread stands still while it starts threads for DNS
+- [T3157](T3157-a-dropped-reader-stays-on-the-heap.md). A reader that is dropped stays on the heap until its process ends
+- [L3158](L3158-requests-are-late-beside-dead-replicas.md). Posts time out beside two silent replicas, and presence is late while its homes are down (*open*)
+- [L3159](L3159-resident-memory-rises-in-a-soak.md). Resident memory keeps rising in a soak (*open*)
 - [D2851](D2851-status-takes-back-that-writes-have-settled.md). `status --wait` ends its wait, and then says that no backup may begin
 - [D3000](D3000-new-methods-break-implementations.md). New methods of public interfaces break programs of 0.1.0
 - [D3001](D3001-history-calls-hidden-posts-lost.md). History leaves out posts, and calls them lost

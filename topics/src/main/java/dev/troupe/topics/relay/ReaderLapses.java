@@ -10,7 +10,7 @@ import java.util.Set;
 
 /**
  * Suspends one reader's live topics while its node has lapsed. The cursors know nothing of it, so a
- * lapse causes no fetch. Only {@link #wake} and {@link #isGone} are for other threads.
+ * lapse causes no fetch. Only {@link #wake} is for other threads.
  */
 final class ReaderLapses {
   private final ProcessReader reader;
@@ -29,13 +29,9 @@ final class ReaderLapses {
   }
 
   void wake() {
-    if (!isGone()) {
+    if (!reader.isGone()) {
       reader.sendNotice(wakeUp);
     }
-  }
-
-  boolean isGone() {
-    return reader.isGone();
   }
 
   @SuppressWarnings("ReferenceEquality")
