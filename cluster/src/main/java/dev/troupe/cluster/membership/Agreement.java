@@ -15,7 +15,7 @@ import java.util.Set;
  * @param cluster drawn at the founding, so that two clusters never take each other for one
  * @param epoch the number of the view with which these voters began
  * @param outgoing the voters before them, if this very agreement sealed their epoch
- * @param locations where the members, the voters and the removed nodes run
+ * @param locations where the members, the voters, the outgoing ones and the removed nodes run
  * @param removed former members that have not handed over, oldest first; see {@link Removals}
  */
 record Agreement(
@@ -41,7 +41,12 @@ record Agreement(
     locations = new HashMap<>(locations);
     locations
         .keySet()
-        .removeIf(node -> !view.holds(node) && !voters.contains(node) && !removed.contains(node));
+        .removeIf(
+            node ->
+                !view.holds(node)
+                    && !voters.contains(node)
+                    && !outgoing.contains(node)
+                    && !removed.contains(node));
   }
 
   long number() {
