@@ -905,6 +905,7 @@ Those marked *open* are not, or not wholly, fixed.
 - [T3157](T3157-a-dropped-reader-stays-on-the-heap.md). A reader that is dropped stays on the heap until its process ends
 - [L3158](L3158-requests-are-late-beside-dead-replicas.md). Posts time out beside two silent replicas, and presence is late while its homes are down (*open*)
 - [L3159](L3159-resident-memory-rises-in-a-soak.md). Resident memory keeps rising in a soak (*open*)
+- [N3160](N3160-offers-take-the-room-of-an-inheritance.md). Offers take the room that was set aside for inherited mail (*open*)
 - [D2851](D2851-status-takes-back-that-writes-have-settled.md). `status --wait` ends its wait, and then says that no backup may begin
 - [D3000](D3000-new-methods-break-implementations.md). New methods of public interfaces break programs of 0.1.0
 - [D3001](D3001-history-calls-hidden-posts-lost.md). History leaves out posts, and calls them lost
