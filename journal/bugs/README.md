@@ -906,6 +906,8 @@ Those marked *open* are not, or not wholly, fixed.
 - [L3158](L3158-requests-are-late-beside-dead-replicas.md). Posts time out beside two silent replicas, and presence is late while its homes are down (*open*)
 - [L3159](L3159-resident-memory-rises-in-a-soak.md). Resident memory keeps rising in a soak (*open*)
 - [N3160](N3160-offers-take-the-room-of-an-inheritance.md). Offers take the room that was set aside for inherited mail (*open*)
+- [L3161](L3161-large-values-load-in-over-a-minute.md). Large values can take over a minute to load over slow links (*open*)
+- [L3162](L3162-a-heal-is-slower-than-it-was.md). A heal on full cores is slower than in 0.1.0, and writes converge late (*open*)
 - [D2851](D2851-status-takes-back-that-writes-have-settled.md). `status --wait` ends its wait, and then says that no backup may begin
 - [D3000](D3000-new-methods-break-implementations.md). New methods of public interfaces break programs of 0.1.0
 - [D3001](D3001-history-calls-hidden-posts-lost.md). History leaves out posts, and calls them lost
