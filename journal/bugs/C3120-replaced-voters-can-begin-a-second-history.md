@@ -20,6 +20,6 @@ The model leaves out voters that change their names, `down`, and clocks that go 
 
 **Cost.** A restart of all needs `confirm` a little more often: if two voters come back elsewhere without an orderly stop, and the last view on disk was itself that of a restart or a seal.
 
-**The first fix stopped sound restarts.** A seal had dropped the locations of its outgoing voters, so even a voter that restarted in place was doubted, and the cluster waited for `confirm`. The simulator showed that in seed 68 of `membership`, 73 of `records` and 128 of `logs`. A seal now keeps them. One that 0.1.0 has saved lacks them, and can still need `confirm`.
+**The first fix stopped sound restarts.** A seal had dropped the locations of its outgoing voters, so even a voter that restarted in place was doubted, and the cluster waited for `confirm`. The simulator showed that in seed 68 of `membership`, 73 of `records` and 128 of `logs`. A seal now keeps them, and the suite's model holds with them. One that 0.1.0 has saved lacks them, and can still need `confirm`.
 
 **What lost.** A first model, in Promela, searched 4,000 states a second, since it could not use that the five voters are alike.

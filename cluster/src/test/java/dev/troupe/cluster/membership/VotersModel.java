@@ -288,6 +288,7 @@ final class VotersModel {
       }
       if (draft.hasOutgoing()) {
         outgoing.add(member(name, it.voterOf(draft.parent)).id());
+        locations.put(outgoing.getLast(), it.evidence(it.voterOf(draft.parent)).location());
       }
       if (set[name] != NOBODY) {
         present.add(member(name, set[name]));

@@ -74,6 +74,9 @@ final class SavedClients {
     LongList departed = new LongArrayList();
     while (growth.isBeyond(offset)) {
       ByteBuffer in = ClientLog.read(file, offset, Route.CHUNK_BYTES);
+      if (!in.hasRemaining()) {
+        break;
+      }
       offset += in.remaining();
       while (in.hasRemaining()) {
         long head = in.getLong();
